@@ -50,6 +50,9 @@ public interface Repository {
     /** Returns, in name order, the refs whose name starts with {@code prefix} and sorts after {@code after}. */
     Iterable<Ref> listRefs(String prefix, String after);
 
+    /** Passes the refs whose name starts with {@code prefix} to {@code visitor} in name order, without allocating per ref. */
+    void scanRefs(String prefix, RawRef.Visitor visitor) throws IOException;
+
     /** Returns those of {@code ids} that this repository reaches, with one batched lookup. */
     Set<ObjectId> findReachable(Collection<ObjectId> ids);
 

@@ -1,9 +1,11 @@
 package dev.packtable.frontend.access;
 
+import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,7 +43,7 @@ public final class VisibleRefs {
         return new VisibleRefs(repository, grant, grant.getRefPatterns(Permission.WRITE, repository));
     }
 
-    /** Returns whether {@link #listAdvertisedRanges} depends on the ref patterns of the caller. */
+    /** Returns whether {@link #scanAdvertisedRefs} depends on the ref patterns of the caller. */
     public boolean isLimited() {
         return advertisedRefs.isLimited();
     }
@@ -77,14 +79,20 @@ public final class VisibleRefs {
                 .filter(ref -> isVisible(ref.name()));
     }
 
-    /** Returns the refs of a protocol v0 advertisement as lazy ranges, in order. No ref outside them is read. */
-    public List<Iterable<Ref>> listAdvertisedRanges() {
-        return advertisedRefs
-                .streamElements(getHeadTarget())
-                .<Iterable<Ref>>map(element -> RefPatterns.isPrefix(element)
-                        ? listRefs(element, "")
-                        : () -> findRef(element).stream().iterator())
-                .toList();
+    /** As {@link Repository#scanRefs}. */
+    public void scanRefs(String prefix, RawRef.Visitor visitor) throws IOException {
+        repository.scanRefs(prefix, isFiltered ? ref -> !isVisible(ref.getName()) || visitor.visitRef(ref) : visitor);
+    }
+
+    /** Passes the refs of a protocol v0 advertisement to {@code visitor}, which must not end the scan. No other ref is read. */
+    public void scanAdvertisedRefs(RawRef.Visitor visitor) throws IOException {
+        for (String element : advertisedRefs.streamElements(getHeadTarget()).toList()) {
+            if (RefPatterns.isPrefix(element)) {
+                scanRefs(element, visitor);
+            } else if (isVisible(element)) {
+                repository.scanRefs(element, ref -> ref.getNameLength() == element.length() && visitor.visitRef(ref));
+            }
+        }
     }
 
     /** Returns the refs that a name such as {@code main} or {@code HEAD} can mean, in order of precedence. */

@@ -3,18 +3,26 @@ package dev.packtable.frontend.protocol;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.frontend.access.VisibleRefs;
+import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes one ref listing as blocks of pkt-lines, in bounded memory. Not thread-safe. */
 final class RefEncoder {
     private static final int MAX_BLOCK_BYTES = 64 << 10;
     private static final int ID_LENGTH = Constants.OBJECT_ID_STRING_LENGTH;
+
+    /** The two ASCII digits of each byte, big-endian. */
+    private static final int[] HEX_DIGIT_PAIRS = IntStream.range(0, 256)
+            .map(value ->
+                    HexFormat.of().toHighHexDigit(value) << 8 | HexFormat.of().toLowHexDigit(value))
+            .toArray();
 
     /** Receives the blocks in order, and may keep them. */
     @FunctionalInterface
@@ -48,20 +56,19 @@ final class RefEncoder {
         if (head.isPresent()) {
             appendLine(
                     head.get().id(),
-                    Constants.HEAD,
-                    pendingCapabilities + " symref=HEAD:" + head.get().name(),
-                    null);
+                    Constants.HEAD + pendingCapabilities + " symref=HEAD:"
+                            + head.get().name());
         }
-        for (Iterable<Ref> range : refs.listAdvertisedRanges()) {
-            for (Ref ref : range) {
-                appendLine(ref.id(), ref.name(), pendingCapabilities, null);
-                if (isFetch && ref.peeledId() != null) {
-                    appendLine(ref.peeledId(), ref.name(), "^{}", null);
-                }
+        refs.scanAdvertisedRefs(ref -> {
+            appendRef(ref, ref.getIdOffset(), pendingCapabilities, RawRef.NO_PEELED_ID);
+            int peeledIdOffset = isFetch ? ref.getPeeledIdOffset() : RawRef.NO_PEELED_ID;
+            if (peeledIdOffset != RawRef.NO_PEELED_ID) {
+                appendRef(ref, peeledIdOffset, "^{}", RawRef.NO_PEELED_ID);
             }
-        }
+            return true;
+        });
         if (!pendingCapabilities.isEmpty()) {
-            appendLine(ObjectId.zeroId(), "capabilities^{}", pendingCapabilities, null);
+            appendLine(ObjectId.zeroId(), "capabilities^{}" + pendingCapabilities);
         }
     }
 
@@ -70,10 +77,15 @@ final class RefEncoder {
             encodeHead(format);
         }
         for (String prefix : format.prefixes()) {
-            for (Ref ref : refs.listRefs(prefix, "")) {
-                ObjectId peeledId = format.showPeeled() ? ref.peeledId() : null;
-                appendLine(ref.id(), ref.name(), peeledId == null ? "" : " peeled:", peeledId);
-            }
+            refs.scanRefs(prefix, ref -> {
+                int peeledIdOffset = format.showPeeled() ? ref.getPeeledIdOffset() : RawRef.NO_PEELED_ID;
+                appendRef(
+                        ref,
+                        ref.getIdOffset(),
+                        peeledIdOffset == RawRef.NO_PEELED_ID ? "" : " peeled:",
+                        peeledIdOffset);
+                return true;
+            });
         }
     }
 
@@ -82,36 +94,51 @@ final class RefEncoder {
         String attribute = format.showSymrefs() ? " symref-target:" + target : "";
         Optional<Ref> head = refs.findRef(target);
         if (head.isPresent()) {
-            appendLine(head.get().id(), Constants.HEAD, attribute, null);
+            appendLine(head.get().id(), Constants.HEAD + attribute);
         } else if (format.showUnborn() && format.showSymrefs() && refs.isVisible(target)) {
             consumer.accept(PacketWriter.encodePacket("unborn HEAD" + attribute + "\n"));
         }
     }
 
-    private void appendLine(ObjectId id, String name, String suffix, @Nullable ObjectId suffixId) throws IOException {
+    private void appendLine(ObjectId id, String text) throws IOException {
+        byte[] packet = PacketWriter.encodePacket(id.name() + " " + text + "\n");
+        reserveLine(packet.length);
+        block.put(packet);
+    }
+
+    /** Appends the ID at {@code idOffset}, the name, {@code suffix}, and the ID at {@code suffixIdOffset} if there is one. */
+    private void appendRef(RawRef ref, int idOffset, String suffix, int suffixIdOffset) throws IOException {
         int length = PacketWriter.HEADER_BYTES
                 + ID_LENGTH
-                + name.length()
+                + ref.getNameLength()
                 + suffix.length()
-                + (suffixId == null ? 0 : ID_LENGTH)
+                + (suffixIdOffset == RawRef.NO_PEELED_ID ? 0 : ID_LENGTH)
                 + 2;
+        reserveLine(length);
+        block.putInt(PacketWriter.encodeLength(length));
+        appendId(ref.getArray(), idOffset);
+        block.put((byte) ' ').put(ref.getArray(), ref.getNameOffset(), ref.getNameLength());
+        if (!suffix.isEmpty()) {
+            block.put(suffix.getBytes(ISO_8859_1));
+        }
+        if (suffixIdOffset != RawRef.NO_PEELED_ID) {
+            appendId(ref.getArray(), suffixIdOffset);
+        }
+        block.put((byte) '\n');
+    }
+
+    private void reserveLine(int length) throws IOException {
         if (block.remaining() < length) {
             emitBlock();
             block = block.capacity() < MAX_BLOCK_BYTES ? ByteBuffer.allocate(MAX_BLOCK_BYTES) : block.clear();
         }
-        block.putInt(PacketWriter.encodeLength(length));
-        appendId(id);
-        block.put((byte) ' ').put(name.getBytes(ISO_8859_1)).put(suffix.getBytes(ISO_8859_1));
-        if (suffixId != null) {
-            appendId(suffixId);
-        }
-        block.put((byte) '\n');
         pendingCapabilities = "";
     }
 
-    private void appendId(ObjectId id) {
-        id.copyTo(block.array(), block.arrayOffset() + block.position());
-        block.position(block.position() + ID_LENGTH);
+    private void appendId(byte[] array, int offset) {
+        for (int i = offset; i < offset + Constants.OBJECT_ID_LENGTH; i += 2) {
+            block.putInt(HEX_DIGIT_PAIRS[array[i] & 0xff] << 16 | HEX_DIGIT_PAIRS[array[i + 1] & 0xff]);
+        }
     }
 
     private void emitBlock() throws IOException {

@@ -1,6 +1,7 @@
 package dev.packtable.store.chunk;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Search;
 import java.lang.invoke.MethodHandles;
@@ -56,8 +57,39 @@ public final class PagedValue {
         return opened;
     }
 
+    /** Opens {@code value} without reading any of it. */
+    public static PagedValue openLazily(ChunkStore chunks, StoredValue value) {
+        return new PagedValue(ChunkAddress.listParts(value), chunks::readAll);
+    }
+
+    /** Returns whether {@link #openAll} leaves chunks of {@code value} unread. */
+    public static boolean isLarge(StoredValue value) {
+        return value.getPartsCount() > MAX_RESIDENT_PART_COUNT;
+    }
+
     private static int countPagedParts(StoredValue value) {
-        return value.getPartsCount() <= MAX_RESIDENT_PART_COUNT ? 0 : value.getPartsCount() - 1;
+        return isLarge(value) ? value.getPartsCount() - 1 : 0;
+    }
+
+    /** Returns the chunk that holds the byte at {@code offset}. */
+    public ChunkAddress getPart(int offset) {
+        return parts.get(findPartIndex(offset));
+    }
+
+    /** Reads {@code addresses}, which can be of other values too, into the cache in one batch. */
+    public void prefetchParts(List<ChunkAddress> addresses) {
+        var _ = partReader.apply(addresses);
+    }
+
+    /** Returns the whole value, without a copy if it is small. */
+    public ByteString readAll() {
+        Reader reader = createReader();
+        int offset = reader.load(0, getSizeBytes());
+        return UnsafeByteOperations.unsafeWrap(reader.getArray(), offset, getSizeBytes());
+    }
+
+    private int findPartIndex(int offset) {
+        return Search.findFirst(parts.size(), i -> startOffsets[i + 1] > offset);
     }
 
     public int getSizeBytes() {
@@ -116,7 +148,7 @@ public final class PagedValue {
 
         private void moveTo(int position) {
             if (position < partOffset || position >= partOffset + part.length) {
-                loadPart(Search.findFirst(parts.size(), i -> startOffsets[i + 1] > position));
+                loadPart(findPartIndex(position));
             }
         }
 

@@ -18,9 +18,9 @@ public final class Limits {
 
     private Limits() {}
 
-    /** Returns the most bytes of one repository's refs. Merging its layers takes four times that on the heap. */
+    /** Returns the most bytes of one repository's refs. Requests and merges hold a few chunks, but a repair holds each ID. */
     public static long getMaxRefBytes(long heapBytes) {
-        return Math.min(256 << 20, heapBytes / 16);
+        return Math.min(512 << 20, heapBytes / 4);
     }
 
     /** Returns the most object bytes that a pack of {@code packBytes} may expand to. */

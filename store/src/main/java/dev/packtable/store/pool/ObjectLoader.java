@@ -540,6 +540,11 @@ public final class ObjectLoader implements DeltaSource {
         return PagedValue.openAll(services.chunks(), values);
     }
 
+    /** Like {@link #openValues}, but reads nothing in advance. */
+    public PagedValue openValueLazily(StoredValue value) {
+        return PagedValue.openLazily(services.chunks(), value);
+    }
+
     /** Returns a value that is derived from immutable data, and calls {@code computation} unless the process has it cached. */
     public <V> V computeIfAbsent(SharedCache.Key<V> key, Supplier<V> computation) {
         return services.caches().derived().get(key, computation);

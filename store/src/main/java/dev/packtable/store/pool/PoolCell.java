@@ -61,9 +61,11 @@ public final class PoolCell<T> {
             'r',
             RepositoryRecord.parser(),
             record -> Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                    .flatMap(snapshot -> Stream.concat(
-                            snapshot.getLayersList().stream(),
-                            Stream.of(snapshot.getReachable(), snapshot.getCountBits(), snapshot.getFlippedBits()))));
+                    .flatMap(snapshot -> Stream.of(
+                            snapshot.getLayersList(),
+                            snapshot.getLayerIndexesList(),
+                            List.of(snapshot.getReachable(), snapshot.getCountBits(), snapshot.getFlippedBits())))
+                    .flatMap(List::stream));
 
     /** By member and ref name: a value that overrides the repository's snapshots. */
     public static final PoolCell<RefRecord> REF = defineRecord('o', RefRecord.parser(), null);

@@ -21,8 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -31,21 +33,40 @@ import org.roaringbitmap.RoaringBitmap;
  * not depend on the object index. Not thread-safe. One instance serves one pass, in which forks repeat most lookups.
  */
 final class StoredIds {
+    private static final int MAX_CACHED_ID_COUNT = 250_000;
+
     private final Int2ObjectMap<Optional<ObjectId>> idsByNumber = new Int2ObjectOpenHashMap<>();
     private final Map<ObjectId, List<NumberedObject>> objectsById = new HashMap<>();
 
     /** Returns the refs in which a number is known not to be a live number of the ID beside it, sorted by name. */
     List<RefEntry> listDanglingRefs(ObjectLoader loader, RefSet refs) {
-        RoaringBitmap unknown = RoaringBitmap.bitmapOfUnordered(refs.listAll()
-                .flatMapToInt(ref ->
+        RoaringBitmap remaining =
+                Codecs.collectBitmap(refs.listAll().mapToInt(ref -> ref.record().getNumber()));
+        List<RefEntry> danglingRefs = new ArrayList<>();
+        // Ranges of numbers bound the memory, and still read each local index about once.
+        while (!remaining.isEmpty()) {
+            RoaringBitmap numbers = remaining.limit(MAX_CACHED_ID_COUNT);
+            remaining.andNot(numbers);
+            Supplier<Stream<RefEntry>> batch = () ->
+                    refs.listAll().filter(ref -> numbers.contains(ref.record().getNumber()));
+            loadIds(loader, batch.get());
+            batch.get().filter(ref -> isDangling(loader, ref)).forEach(danglingRefs::add);
+        }
+        danglingRefs.sort(Comparator.comparing(RefEntry::name));
+        return danglingRefs;
+    }
+
+    /** If a local index of this batch is lost, {@link #isDangling} reads each number by itself. */
+    private void loadIds(ObjectLoader loader, Stream<RefEntry> refs) {
+        if (idsByNumber.size() > MAX_CACHED_ID_COUNT) {
+            idsByNumber.clear();
+        }
+        RoaringBitmap unknown = Codecs.collectBitmap(refs.flatMapToInt(ref ->
                         IntStream.of(ref.record().getNumber(), ref.record().getPeeledNumber()))
-                .filter(number -> !idsByNumber.containsKey(number))
-                .toArray());
-        // One batch reads each local index once. If one is lost, each number is read by itself below.
+                .filter(number -> !idsByNumber.containsKey(number)));
         tryRead(() -> loader.readInfos(RoaringBitmap.and(unknown, loader.listLiveNumbers())))
                 .ifPresent(objects ->
                         objects.values().forEach(object -> idsByNumber.put(object.number(), Optional.of(object.id()))));
-        return refs.listAll().filter(ref -> isDangling(loader, ref)).toList();
     }
 
     private boolean isDangling(ObjectLoader loader, RefEntry ref) {

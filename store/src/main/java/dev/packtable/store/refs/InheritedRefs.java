@@ -1,8 +1,5 @@
 package dev.packtable.store.refs;
 
-import static org.eclipse.jgit.lib.Constants.R_HEADS;
-import static org.eclipse.jgit.lib.Constants.R_TAGS;
-
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.StoreServices;
@@ -17,8 +14,7 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
     public static InheritedRefs create(StoreServices services, RepositoryState parent) {
         parent.getSettings().checkConfirmed();
         List<RefEntry> hiddenRefs = parent.getSettings().hiddenRefPrefixes().stream()
-                .filter(prefix ->
-                        RefNames.isBranchOrTag(prefix) || R_HEADS.startsWith(prefix) || R_TAGS.startsWith(prefix))
+                .filter(RefNames::canPrefixBranchOrTag)
                 .flatMap(prefix -> parent.getRefs().list(prefix, ""))
                 .map(entry -> RefEntry.ofDeletion(entry.name()))
                 .toList();

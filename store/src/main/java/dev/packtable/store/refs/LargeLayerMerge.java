@@ -30,7 +30,7 @@ public final class LargeLayerMerge {
 
     private static void mergeIfDue(
             StoreServices services, RepositoryState base, RefSnapshot snapshot, boolean isShared) {
-        List<RefLayer> layers = RefLayer.readAll(base.getLoader(), snapshot.getLayersList());
+        List<RefLayer> layers = RefLayer.readAll(base.getLoader(), snapshot);
         int mergedCount = RefLayerWriter.countMergedLayers(layers, Integer.MAX_VALUE);
         if (mergedCount == 1) {
             return;
@@ -39,7 +39,7 @@ public final class LargeLayerMerge {
         WriteId writeId =
                 base.getLoader().getSnapshot().createWriteId(services.runtime().getRandom());
         ChunkWriter writer = services.chunks().createWriter(writeId);
-        StoredValue merged = RefLayerWriter.writeMerged(services.scratch(), writer, layers, mergedCount);
+        RefLayerWriter.MergedLayer merged = RefLayerWriter.writeMerged(services, writer, layers, mergedCount);
         writer.flush();
         PoolTransaction.run(
                 services.runtime(),
@@ -49,7 +49,7 @@ public final class LargeLayerMerge {
                         .map(current -> {
                             RefSnapshot stack = getSnapshot(current.getRecord(), isShared);
                             int start = stack.getLayersCount() - layers.size();
-                            RefSnapshot result = replaceLayers(stack, start, start + mergedCount, merged);
+                            RefSnapshot.Builder result = merged.replaceLayers(stack, start, start + mergedCount);
                             RepositoryRecord.Builder record = current.getRecord().toBuilder();
                             services.runtime().recordPath(RarePath.LARGE_REF_LAYERS_MERGED);
                             return current.startWrite()
@@ -72,16 +72,6 @@ public final class LargeLayerMerge {
                 && stack.subList(start, stack.size()).equals(input.getLayersList())
                 && writeId.startVersion()
                         >= current.getLoader().getManifest().getControl().getWriteFloor();
-    }
-
-    private static RefSnapshot replaceLayers(RefSnapshot snapshot, int start, int end, StoredValue merged) {
-        List<StoredValue> layers = snapshot.getLayersList();
-        return snapshot.toBuilder()
-                .clearLayers()
-                .addAllLayers(layers.subList(0, start))
-                .addLayers(merged)
-                .addAllLayers(layers.subList(end, layers.size()))
-                .build();
     }
 
     private static RefSnapshot getSnapshot(RepositoryRecord record, boolean isShared) {

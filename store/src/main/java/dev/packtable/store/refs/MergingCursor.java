@@ -26,7 +26,11 @@ final class MergingCursor {
     MergingCursor(List<RefLayer> layersNewestFirst, String prefix, String after) {
         this.prefix = prefix.getBytes(ISO_8859_1);
         String start = after.compareTo(prefix) < 0 ? prefix : after + '\0';
+        RefLayer.prefetchRanges(layersNewestFirst, prefix, start);
         for (int age = 0; age < layersNewestFirst.size(); age++) {
+            if (!layersNewestFirst.get(age).mayOverlap(prefix, start)) {
+                continue;
+            }
             RefLayer.Cursor rows = layersNewestFirst.get(age).createCursor();
             if (rows.tryMoveTo(rows.seek(start)) && rows.hasPrefix(this.prefix)) {
                 cursors.addFirst(new LayerCursor(rows, age));

@@ -16,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A ref's value, or its deletion. */
 public record RefEntry(String name, RefRecord record) {
-    private static final int WALK_BATCH_SIZE = 65_536;
+    private static final int WALK_BATCH_SIZE = 16_384;
 
     public static RefEntry ofDeletion(String name) {
         return new RefEntry(name, RefRecord.getDefaultInstance());

@@ -1,14 +1,20 @@
 package dev.packtable.store.refs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import dev.packtable.store.RawRef;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PagedValue;
 import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.proto.RefLayerIndex;
 import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
@@ -16,9 +22,11 @@ import dev.packtable.store.support.RecordPage;
 import dev.packtable.store.support.Search;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,26 +46,30 @@ final class RefLayer {
     private static final int PEELED_NUMBER_COLUMN = 2;
     private static final int NOT_A_TAG = -1;
 
+    private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
     private final PagedValue content;
+    private final @Nullable LayerIndex index;
     private final int rowCount;
-    private final int columnCount;
     private final int tableOffset;
 
     /** Returns the tags' targets from a cache, or else from its argument. */
     private final Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache;
 
     RefLayer(byte[] bytes) {
-        this(PagedValue.wrap(bytes), Supplier::get);
+        this(PagedValue.wrap(bytes), null, Supplier::get);
     }
 
-    private RefLayer(PagedValue content, Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache) {
+    private RefLayer(
+            PagedValue content,
+            @Nullable LayerIndex index,
+            Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache) {
         this.content = content;
+        this.index = index;
         this.tagTargetCache = tagTargetCache;
-        PagedValue.Reader reader = content.createReader();
-        int trailerOffset = content.getSizeBytes() - 2 * Integer.BYTES;
-        rowCount = reader.readInt(trailerOffset);
-        columnCount = reader.readInt(trailerOffset + Integer.BYTES);
-        tableOffset = trailerOffset - rowCount * columnCount * Integer.BYTES;
+        int trailerOffset = content.getSizeBytes() - TRAILER_BYTES;
+        rowCount = index == null ? content.createReader().readInt(trailerOffset) : index.getRowCount();
+        tableOffset = trailerOffset - rowCount * COLUMN_COUNT * Integer.BYTES;
     }
 
     static RefLayer create(Iterator<RefEntry> sortedEntries) {
@@ -74,25 +86,72 @@ final class RefLayer {
         return new RefLayer(builder.build());
     }
 
-    /** Opens stored layers, with one batch for those that are not cached. */
-    static List<RefLayer> readAll(ObjectLoader loader, List<StoredValue> values) {
-        return loader.computeAllIfAbsent(values.stream().map(Key::new).toList(), keys -> {
-            List<PagedValue> contents =
-                    loader.openValues(keys.stream().map(Key::value).toList());
+    /** Opens the layers of {@code snapshots} in order, with one batch for those that are not cached. */
+    static List<RefLayer> readAll(ObjectLoader loader, RefSnapshot... snapshots) {
+        List<Key> allKeys = new ArrayList<>();
+        for (RefSnapshot snapshot : snapshots) {
+            for (StoredValue layer : snapshot.getLayersList()) {
+                allKeys.add(new Key(layer, findIndex(snapshot, layer).orElse(null)));
+            }
+        }
+        return loader.computeAllIfAbsent(allKeys, keys -> {
+            List<PagedValue> values = loader.openValues(keys.stream()
+                    .map(key -> requireNonNullElse(key.index(), key.layer()))
+                    .toList());
             return IntStream.range(0, keys.size())
-                    .mapToObj(i -> new RefLayer(
-                            contents.get(i),
-                            scan -> loader.computeIfAbsent(
-                                    new TagTargetsKey(keys.get(i).value()), scan)))
+                    .mapToObj(i -> open(loader, keys.get(i), values.get(i)))
                     .toList();
         });
     }
 
+    static Optional<StoredValue> findIndex(RefSnapshot snapshot, StoredValue layer) {
+        return snapshot.getLayerIndexesList().stream()
+                .filter(index -> index.getWriteId().equals(layer.getWriteId()))
+                .findFirst();
+    }
+
+    /** {@code value} is the index of the layer if it has one, or else the layer. */
+    private static RefLayer open(ObjectLoader loader, Key key, PagedValue value) {
+        Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache =
+                scan -> loader.computeIfAbsent(new TagTargetsKey(key.layer()), scan);
+        if (key.index() == null) {
+            return new RefLayer(value, null, tagTargetCache);
+        }
+        LayerIndex index = new LayerIndex(Codecs.parseRecord(RefLayerIndex.parser(), value.readAll()));
+        return new RefLayer(loader.openValueLazily(key.layer()), index, tagTargetCache);
+    }
+
+    /** Reads in one batch the chunks that a search of each of {@code layers} for {@code start} needs. */
+    static void prefetchRanges(List<RefLayer> layers, String prefix, String start) {
+        List<ChunkAddress> parts = new ArrayList<>();
+        PagedValue indexedContent = null;
+        for (RefLayer layer : layers) {
+            LayerIndex index = layer.index;
+            if (index != null && index.mayOverlap(prefix, start)) {
+                int range = index.findRange(start);
+                indexedContent = layer.content;
+                parts.add(layer.content.getPart(index.getStartOffset(range)));
+                parts.add(layer.content.getPart(layer.getTableOffset(index.getStartRow(range), OFFSET_COLUMN)));
+                parts.add(layer.content.getPart(layer.getTableOffset(index.getEndRow(range), OFFSET_COLUMN)));
+            }
+        }
+        if (indexedContent != null) {
+            indexedContent.prefetchParts(parts.stream().distinct().toList());
+        }
+    }
+
+    boolean isIndexed() {
+        return index != null;
+    }
+
+    /** Returns false if the index shows that no name starts with {@code prefix} and is at or after {@code start}. */
+    boolean mayOverlap(String prefix, String start) {
+        return index == null || index.mayOverlap(prefix, start);
+    }
+
     /** Returns the whole layer, without a copy if {@link #create} made it. */
     ByteString getBytes() {
-        PagedValue.Reader reader = content.createReader();
-        int offset = reader.load(0, getSizeBytes());
-        return UnsafeByteOperations.unsafeWrap(reader.getArray(), offset, getSizeBytes());
+        return content.readAll();
     }
 
     int getSizeBytes() {
@@ -109,12 +168,18 @@ final class RefLayer {
 
     @Nullable
     RefEntry find(String name) {
+        if (!mayOverlap(name, name)) {
+            return null;
+        }
         Cursor cursor = createCursor();
         return cursor.tryMoveTo(cursor.seek(name)) && cursor.compareName(name) == 0 ? cursor.getEntry() : null;
     }
 
     /** Returns the names of the annotated tags whose target is among {@code numbers}. */
     Stream<String> findTagNames(RoaringBitmap numbers) {
+        if (!mayOverlap(R_TAGS, R_TAGS)) {
+            return Stream.empty();
+        }
         Cursor cursor = createCursor();
         return RoaringBitmap.intersects(tagTargetCache.apply(cursor::scanTagTargets), numbers)
                 ? cursor.listTagRows()
@@ -126,8 +191,12 @@ final class RefLayer {
                 : Stream.empty();
     }
 
+    private int getTableOffset(int row, int column) {
+        return tableOffset + (row * COLUMN_COUNT + column) * Integer.BYTES;
+    }
+
     /** Reads one row at a time, in place: its name, followed by its record. Not thread-safe. */
-    final class Cursor {
+    final class Cursor implements RawRef {
         private final PagedValue.Reader table = content.createReader();
         private final PagedValue.Reader records = content.createReader();
         private int currentRow;
@@ -138,7 +207,14 @@ final class RefLayer {
 
         /** Returns the first row whose name is not before {@code name}. */
         int seek(String name) {
-            return name.isEmpty() ? 0 : Search.findFirst(rowCount, row -> tryMoveTo(row) && compareName(name) >= 0);
+            if (name.isEmpty()) {
+                return 0;
+            }
+            int range = index == null ? 0 : index.findRange(name);
+            int startRow = index == null ? 0 : index.getStartRow(range);
+            int endRow = index == null ? rowCount : index.getEndRow(range);
+            return startRow
+                    + Search.findFirst(endRow - startRow, i -> tryMoveTo(startRow + i) && compareName(name) >= 0);
         }
 
         /** Returns false if {@code row} is past the last one. */
@@ -159,16 +235,41 @@ final class RefLayer {
             return tryMoveTo(currentRow + 1);
         }
 
-        byte[] getArray() {
+        @Override
+        public byte[] getArray() {
             return array;
         }
 
-        int getNameOffset() {
+        @Override
+        public int getNameOffset() {
             return nameOffset;
         }
 
-        int getNameLength() {
+        @Override
+        public int getNameLength() {
             return nameLength;
+        }
+
+        /** A serialized {@link RefRecord} has its fields in order, and each ID follows a tag byte and a length byte. */
+        @Override
+        public int getIdOffset() {
+            return nameOffset + nameLength + 2;
+        }
+
+        @Override
+        public int getPeeledIdOffset() {
+            int offset = getIdOffset() + array[getIdOffset() - 1];
+            while (offset < nameOffset + rowLength) {
+                if (WireFormat.getTagFieldNumber(array[offset++]) == RefRecord.PEELED_ID_FIELD_NUMBER) {
+                    return offset + 1;
+                }
+                // The fields between the two IDs are varints, whose last byte is not negative.
+                while (array[offset] < 0) {
+                    offset++;
+                }
+                offset++;
+            }
+            return NO_PEELED_ID;
         }
 
         int getRowLength() {
@@ -198,7 +299,8 @@ final class RefLayer {
                     other.nameOffset + other.nameLength);
         }
 
-        String getName() {
+        @Override
+        public String getName() {
             return new String(array, nameOffset, nameLength, ISO_8859_1);
         }
 
@@ -225,14 +327,14 @@ final class RefLayer {
         }
 
         private int getInt(int row, int column) {
-            return table.readInt(tableOffset + (row * columnCount + column) * Integer.BYTES);
+            return table.readInt(getTableOffset(row, column));
         }
     }
 
-    private record Key(StoredValue value) implements SharedCache.Key<RefLayer> {
+    private record Key(StoredValue layer, @Nullable StoredValue index) implements SharedCache.Key<RefLayer> {
         @Override
-        public int getSizeBytes(RefLayer layer) {
-            return layer.content.getHeapBytes();
+        public int getSizeBytes(RefLayer value) {
+            return value.content.getHeapBytes() + (value.index == null ? 0 : value.index.getHeapBytes());
         }
     }
 

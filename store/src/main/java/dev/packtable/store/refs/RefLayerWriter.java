@@ -1,14 +1,23 @@
 package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.chunk.PagedValue;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.RefLayerIndex;
+import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.ClusterVersion;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Merges ref layers into a stored one. Not thread-safe. It holds one chunk, and the row table in scratch space. */
 final class RefLayerWriter {
@@ -20,6 +29,9 @@ final class RefLayerWriter {
     private final StoredValue.Builder value;
     private final ByteBuffer chunk;
     private final ByteBuffer table;
+    private final RefLayerIndex.Builder index = RefLayerIndex.newBuilder();
+    private ByteString lastName = ByteString.EMPTY;
+    private int indexedChunkCount;
     private int sizeBytes;
     private int rowCount;
 
@@ -49,18 +61,27 @@ final class RefLayerWriter {
     }
 
     /** Stores the first {@code mergedCount} of {@code layers} as one. It keeps deletions only if an older layer remains. */
-    static StoredValue writeMerged(ScratchSpace scratch, ChunkWriter writer, List<RefLayer> layers, int mergedCount) {
+    static MergedLayer writeMerged(StoreServices services, ChunkWriter writer, List<RefLayer> layers, int mergedCount) {
         List<RefLayer> inputs = layers.subList(0, mergedCount);
-        RefLayerWriter output = new RefLayerWriter(scratch, writer, inputs);
+        RefLayerWriter output = new RefLayerWriter(services.scratch(), writer, inputs);
         for (MergingCursor rows = new MergingCursor(inputs, "", ""); rows.advance(); ) {
             if (mergedCount < layers.size() || !rows.getRow().isDeletion()) {
                 output.addRow(rows.getRow());
             }
         }
-        return output.finishLayer();
+        StoredValue layer = output.finishLayer();
+        boolean isIndexed = PagedValue.isLarge(layer) && services.metadata().isEnabled(ClusterVersion.V4);
+        return new MergedLayer(layer, isIndexed ? output.writeIndex() : null);
     }
 
     private void addRow(RefLayer.Cursor row) {
+        if (indexedChunkCount <= value.getPartsCount()) {
+            indexedChunkCount = value.getPartsCount() + 1;
+            index.addNames(Codecs.encodeRefName(row.getName()))
+                    .addRows(rowCount)
+                    .addOffsets(sizeBytes);
+        }
+        lastName = UnsafeByteOperations.unsafeWrap(row.getArray(), row.getNameOffset(), row.getNameLength());
         table.putInt(sizeBytes).putInt(row.getNameLength()).putInt(row.getPeeledNumber());
         rowCount++;
         appendBytes(ByteBuffer.wrap(row.getArray(), row.getNameOffset(), row.getRowLength()));
@@ -74,6 +95,11 @@ final class RefLayerWriter {
             writeChunk();
         }
         return value.build();
+    }
+
+    private StoredValue writeIndex() {
+        return writer.writeValue(
+                index.setLastName(lastName).setRowCount(rowCount).build().toByteString());
     }
 
     private void appendBytes(ByteBuffer source) {
@@ -90,5 +116,21 @@ final class RefLayerWriter {
     private void writeChunk() {
         value.addParts(writer.write(Arrays.copyOf(chunk.array(), chunk.position())));
         chunk.clear();
+    }
+
+    /** A stored layer, and its index if it is large. */
+    record MergedLayer(StoredValue layer, @Nullable StoredValue index) {
+        /** Returns {@code snapshot} with this layer instead of those from {@code start} to before {@code end}. */
+        RefSnapshot.Builder replaceLayers(RefSnapshot snapshot, int start, int end) {
+            List<StoredValue> layers = new ArrayList<>(snapshot.getLayersList());
+            layers.subList(start, end).clear();
+            RefSnapshot.Builder result = snapshot.toBuilder().clearLayers().clearLayerIndexes();
+            layers.forEach(kept -> RefLayer.findIndex(snapshot, kept).ifPresent(result::addLayerIndexes));
+            if (index != null) {
+                result.addLayerIndexes(index);
+            }
+            layers.add(start, layer);
+            return result.addAllLayers(layers);
+        }
     }
 }

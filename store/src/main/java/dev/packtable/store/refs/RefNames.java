@@ -46,6 +46,11 @@ public final class RefNames {
         return ancestors;
     }
 
+    /** Returns whether the name of a branch or tag can start with {@code prefix}. */
+    static boolean canPrefixBranchOrTag(String prefix) {
+        return isBranchOrTag(prefix) || R_HEADS.startsWith(prefix) || R_TAGS.startsWith(prefix);
+    }
+
     /** Returns whether forks inherit the ref. */
     public static boolean isBranchOrTag(String name) {
         return name.startsWith(R_HEADS) || name.startsWith(R_TAGS);

@@ -38,7 +38,7 @@ record RefNamespace(StoreServices services, ObjectLoader loader, RefSnapshot sna
     private static final int MAX_CACHED_TARGET_COUNT = 1024;
 
     List<RefLayer> readSnapshotLayers() {
-        return RefLayer.readAll(loader, snapshot.getLayersList());
+        return RefLayer.readAll(loader, snapshot);
     }
 
     /** Returns all layers, the newest first. */
@@ -85,9 +85,10 @@ record RefNamespace(StoreServices services, ObjectLoader loader, RefSnapshot sna
         }
         List<RefLayer> layers = readLayers();
         int mergedCount = RefLayerWriter.countMergedLayers(layers, maxAbsorbedRowCount);
-        RefSnapshot.Builder result = RefSnapshot.newBuilder()
-                .addLayers(RefLayerWriter.writeMerged(services.scratch(), writer, layers, mergedCount))
-                .addAllLayers(snapshot.getLayersList().subList(mergedCount - 1, snapshot.getLayersCount()));
+        RefSnapshot.Builder result = RefLayerWriter.writeMerged(services, writer, layers, mergedCount)
+                .replaceLayers(snapshot, 0, mergedCount - 1)
+                .clearCountBits()
+                .clearFlippedBits();
         writeReachable(result, graph, writer, layers);
         return result.build();
     }

@@ -3,8 +3,12 @@ package dev.packtable.store.refs;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.RawRef;
 import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.proto.RefSnapshot;
+import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.StoredValue;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -14,13 +18,38 @@ import org.roaringbitmap.RoaringBitmap;
 /** The refs that a stack of layers defines. Immutable and thread-safe. */
 public final class RefSet {
     private final List<RefLayer> layers;
+    private final List<RefLayer> sharedLayers;
+    private final List<RefLayer> privateLayers;
 
     RefSet(List<RefLayer> layersNewestFirst) {
-        layers = layersNewestFirst;
+        this(layersNewestFirst, layersNewestFirst, layersNewestFirst);
+    }
+
+    /** Each list has the newest first. The last two omit the layers that can have no name of their namespace. */
+    private RefSet(List<RefLayer> layers, List<RefLayer> sharedLayers, List<RefLayer> privateLayers) {
+        this.layers = layers;
+        this.sharedLayers = sharedLayers;
+        this.privateLayers = privateLayers;
     }
 
     public static RefSet read(ObjectLoader loader, List<StoredValue> layersNewestFirst) {
-        return new RefSet(RefLayer.readAll(loader, layersNewestFirst));
+        return new RefSet(RefLayer.readAll(
+                loader, RefSnapshot.newBuilder().addAllLayers(layersNewestFirst).build()));
+    }
+
+    /** Opens the layers of both snapshots of {@code record} in one batch. {@code overlay} is sorted by name. */
+    static RefSet read(ObjectLoader loader, RepositoryRecord record, List<RefEntry> overlay) {
+        List<RefLayer> stored = RefLayer.readAll(loader, record.getSharedRefs(), record.getPrivateRefs());
+        int sharedCount = record.getSharedRefs().getLayersCount();
+        List<RefLayer> newest = overlay.isEmpty() ? List.of() : List.of(RefLayer.create(overlay.iterator()));
+        return new RefSet(
+                concatLayers(newest, stored),
+                concatLayers(newest, stored.subList(0, sharedCount)),
+                concatLayers(newest, stored.subList(sharedCount, stored.size())));
+    }
+
+    private static List<RefLayer> concatLayers(List<RefLayer> newer, List<RefLayer> older) {
+        return Stream.concat(newer.stream(), older.stream()).toList();
     }
 
     /** Returns the stored form of a layer. */
@@ -29,7 +58,13 @@ public final class RefSet {
     }
 
     public Optional<RefEntry> find(String name) {
-        for (RefLayer layer : layers) {
+        List<RefLayer> selected = selectLayers(name);
+        boolean isPrefetched = false;
+        for (RefLayer layer : selected) {
+            if (layer.isIndexed() && !isPrefetched) {
+                RefLayer.prefetchRanges(selected, name, name);
+                isPrefetched = true;
+            }
             RefEntry entry = layer.find(name);
             if (entry != null) {
                 return entry.isDeletion() ? Optional.empty() : Optional.of(entry);
@@ -44,7 +79,23 @@ public final class RefSet {
 
     /** Returns, in order, the refs whose name starts with {@code prefix} and sorts after {@code after}. */
     public Stream<RefEntry> list(String prefix, String after) {
-        return new MergingCursor(layers, prefix, after).toStream().filter(entry -> !entry.isDeletion());
+        return new MergingCursor(selectLayers(prefix), prefix, after).toStream().filter(entry -> !entry.isDeletion());
+    }
+
+    /** Like {@link #list}, without allocating per ref. */
+    public void scan(String prefix, RawRef.Visitor visitor) throws IOException {
+        for (MergingCursor rows = new MergingCursor(selectLayers(prefix), prefix, ""); rows.advance(); ) {
+            if (!rows.getRow().isDeletion() && !visitor.visitRef(rows.getRow())) {
+                return;
+            }
+        }
+    }
+
+    private List<RefLayer> selectLayers(String prefix) {
+        if (RefNames.isBranchOrTag(prefix)) {
+            return sharedLayers;
+        }
+        return RefNames.canPrefixBranchOrTag(prefix) ? layers : privateLayers;
     }
 
     public Stream<RefEntry> listAll() {
@@ -53,7 +104,7 @@ public final class RefSet {
 
     /** Returns the annotated tags whose peeled target is among {@code numbers}. */
     public Stream<RefEntry> findTags(RoaringBitmap numbers) {
-        return layers.stream()
+        return sharedLayers.stream()
                 .flatMap(layer -> layer.findTagNames(numbers))
                 .flatMap(name -> find(name).stream())
                 .filter(entry -> entry.record().getType() == OBJ_TAG

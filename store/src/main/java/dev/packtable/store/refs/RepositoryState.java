@@ -23,7 +23,6 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
-import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
@@ -277,11 +276,10 @@ public final class RepositoryState {
 
     /** Returns the stored size of all snapshot layers, without reading them. */
     public long getSnapshotBytes() {
-        return listLayers().mapToLong(ChunkAddress::getSizeBytes).sum();
-    }
-
-    private Stream<StoredValue> listLayers() {
-        return listSnapshots().flatMap(snapshot -> snapshot.getLayersList().stream());
+        return listSnapshots()
+                .flatMap(snapshot -> snapshot.getLayersList().stream())
+                .mapToLong(ChunkAddress::getSizeBytes)
+                .sum();
     }
 
     private Stream<RefSnapshot> listSnapshots() {
@@ -300,13 +298,7 @@ public final class RepositoryState {
     public RefSet getRefs() {
         RefSet result = refs;
         if (result == null) {
-            // The two namespaces have no name in common, so the order between their layers does not matter.
-            List<RefLayer> layers =
-                    new ArrayList<>(RefLayer.readAll(loader, listLayers().toList()));
-            if (!overlayCells.isEmpty()) {
-                layers.addFirst(RefLayer.create(listOverlay(0).iterator()));
-            }
-            result = new RefSet(layers);
+            result = RefSet.read(loader, record, listOverlay(0));
             refs = result;
         }
         return result;

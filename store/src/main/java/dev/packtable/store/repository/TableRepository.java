@@ -8,6 +8,7 @@ import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
+import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
@@ -141,6 +142,11 @@ record TableRepository(
     @Override
     public Iterable<Ref> listRefs(String prefix, String after) {
         return () -> state.getRefs().list(prefix, after).map(RefEntry::toRef).iterator();
+    }
+
+    @Override
+    public void scanRefs(String prefix, RawRef.Visitor visitor) throws IOException {
+        state.getRefs().scan(prefix, visitor);
     }
 
     @Override

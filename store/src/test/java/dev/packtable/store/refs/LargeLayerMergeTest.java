@@ -62,7 +62,8 @@ class LargeLayerMergeTest {
         LargeLayerMerge.mergeIfDue(services, published);
 
         assertThat(listLayers()).hasSize(2).startsWith(newest);
-        assertThat(RefLayer.readAll(readState().getLoader(), listLayers())
+        assertThat(RefLayer.readAll(
+                                readState().getLoader(), readState().getRecord().getSharedRefs())
                         .getLast()
                         .getSize())
                 .isEqualTo(REF_COUNT);

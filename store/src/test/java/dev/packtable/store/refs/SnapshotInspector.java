@@ -23,8 +23,7 @@ public final class SnapshotInspector {
         if (RoaringBitmap.intersects(reachable, loader.getDead())) {
             return true;
         }
-        ReferenceCounts expected =
-                RefNamespace.computeCounts(new Graph(loader), RefLayer.readAll(loader, snapshot.getLayersList()));
+        ReferenceCounts expected = RefNamespace.computeCounts(new Graph(loader), RefLayer.readAll(loader, snapshot));
         return reachable.equals(expected.listReachable())
                 && reachable.stream().allMatch(number -> stored.getCount(number) == expected.getCount(number));
     }
