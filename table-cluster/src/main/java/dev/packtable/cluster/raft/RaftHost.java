@@ -33,6 +33,8 @@ import java.util.function.BooleanSupplier;
 public final class RaftHost {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final Duration FIRST_SCRUB_DELAY = Duration.ofMinutes(1);
+
     private record Group(RaftReplica replica, MembershipDriver membership, HistoryCheck history) {}
 
     private final RaftContext context;
@@ -53,6 +55,8 @@ public final class RaftHost {
             case LOST_WRITES -> persist(RaftKeys.deleteAllGroups());
             case NEW -> bootstrapReplicas(initialMap);
         }
+        new StateScrubber(context.store(), context.scheduler(), context.workers(), context::reportFailure)
+                .schedulePass(FIRST_SCRUB_DELAY);
     }
 
     /** All records share the store's first write. After a crash, a group without one would be joined as a learner. */

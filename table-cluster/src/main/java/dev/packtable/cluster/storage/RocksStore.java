@@ -153,11 +153,14 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
             case METADATA -> {
                 tableConfig.setCacheIndexAndFilterBlocks(true).setPartitionFilters(true);
                 options.useCappedPrefixExtractor(METADATA_FILTER_PREFIX_BYTES);
-                // A scan steps over each tombstone, so a file is compacted early if half of 4,096 adjacent entries are.
+                // A scan steps over each tombstone, so a file that has 60% of them is compacted early. A limit on
+                // adjacent
+                // tombstones would match the markers of WriteChain in every file.
                 options.setCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setLevel0FileNumCompactionTrigger(8)
                         .setMemtableWholeKeyFiltering(true)
                         .setTablePropertiesCollectorFactory(List.of(registerResource(
-                                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(4096, 2048, 0))));
+                                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.6))));
             }
         }
         return options.setCreateIfMissing(true)
