@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * capacity. An idle group returns nothing, so the total stays below twice the capacity.
  */
 public final class CacheBudget {
+    private static final long MIN_READ_BYTES = 16 << 20;
+
     private final long capacityBytes;
     private final long shareBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -14,6 +16,11 @@ public final class CacheBudget {
     public CacheBudget(long capacityBytes, int groupCount) {
         this.capacityBytes = capacityBytes;
         this.shareBytes = capacityBytes / groupCount;
+    }
+
+    /** Returns how much one read may add to the cache before the next eviction. */
+    long getMaxReadBytes() {
+        return Math.max(MIN_READ_BYTES, 2 * capacityBytes);
     }
 
     public long getUsedBytes() {

@@ -36,12 +36,14 @@ public final class MetadataState {
     private final TermHistory terms;
     private final RecentOutcomes outcomes;
     private final PartitionCache partitions;
+    private final long maxReadBytes;
     private boolean termsChanged;
     private long changedBytes;
 
     /** Opens the group's last checkpoint in {@code store}, or an empty state if the store has no key of the group. */
     public MetadataState(StoreReader store, long groupId, CacheBudget budget) {
         keys = new StateKeys(groupId);
+        maxReadBytes = budget.getMaxReadBytes();
         summary = readSummary(store, keys).toBuilder();
         terms = TermHistory.readStored(store, keys);
         outcomes = new RecentOutcomes(store, keys, getVersion());
@@ -82,12 +84,13 @@ public final class MetadataState {
         summary.setExpiredVersion(getVersion()).setHalted(false);
     }
 
+    /** Throws {@link ReadTooLargeException} if a query would load twice the capacity of the cache. */
     public MetadataReadResult read(MetadataRead read) {
         return partitions.usePartition(read.getPartition(), partition -> {
             MetadataReadResult.Builder result = newReadResult();
             for (MetadataRead.Query query : read.getQueriesList()) {
                 result.addMatches(MetadataReadResult.Matches.newBuilder()
-                        .addAllCells(partition.findNewer(query.getRange(), query.getLimit())));
+                        .addAllCells(partition.findNewer(query.getRange(), query.getLimit(), maxReadBytes)));
             }
             return result.build();
         });

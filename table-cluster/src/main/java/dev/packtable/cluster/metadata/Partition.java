@@ -81,13 +81,18 @@ final class Partition {
 
     /** Returns, in key order, the first {@code limit} cells of {@code range} that are newer than its version. */
     List<MetadataCell> findNewer(VersionedRange range, int limit) {
+        return findNewer(range, limit, Long.MAX_VALUE);
+    }
+
+    /** Throws {@link ReadTooLargeException} instead of loading more than about {@code maxBytes}. */
+    List<MetadataCell> findNewer(VersionedRange range, int limit, long maxBytes) {
         KeyRange keyRange = new KeyRange(range.getStart(), range.getEnd());
         if (limit <= 0 || !keyRange.contains(keyRange.start())) {
             return List.of();
         }
         if (range.getVersion() < loadedAfterVersion) {
             prefetch();
-            loadMatches(range, keyRange, limit);
+            loadMatches(range, keyRange, limit, maxBytes);
         }
         return cells.findNewer(range, limit);
     }
@@ -101,7 +106,8 @@ final class Partition {
     }
 
     /** Reads growing pages of both stored indexes in turn, so it costs the lesser of the cells in the range and the newer ones. */
-    private void loadMatches(VersionedRange range, KeyRange keyRange, int limit) {
+    private void loadMatches(VersionedRange range, KeyRange keyRange, int limit, long maxBytes) {
+        long initialBytes = cells.getHeapBytes();
         boolean isSelectiveVersion = range.getVersion() > 0;
         for (long pageSize = isSelectiveVersion ? PREFETCH_CELL_COUNT : limit; ; pageSize *= 4) {
             ByteString missingKey = loadedRanges.findFirstMissingKey(keyRange);
@@ -122,7 +128,11 @@ final class Partition {
             if (isSelectiveVersion && tryLoadNewer(range.getVersion(), pageSize)) {
                 return;
             }
-            loadPage(new KeyRange(missingKey, keyRange.end()), pageSize, Long.MAX_VALUE);
+            long remainingBytes = maxBytes - (cells.getHeapBytes() - initialBytes);
+            if (remainingBytes <= 0) {
+                throw new ReadTooLargeException(maxBytes);
+            }
+            loadPage(new KeyRange(missingKey, keyRange.end()), pageSize, remainingBytes);
         }
     }
 
@@ -150,11 +160,12 @@ final class Partition {
         return cell;
     }
 
-    /** Loads the first stored cells of {@code range}, until they reach {@code maxCount} or {@code maxBytes}. */
+    /** Loads the first stored cells of {@code range}, until they reach {@code maxCount} or add {@code maxBytes} to the heap. */
     private void loadPage(KeyRange range, long maxCount, long maxBytes) {
+        long initialBytes = cells.getHeapBytes();
         var page = new BiPredicate<byte[], byte[]>() {
             long count;
-            long sizeBytes;
+
             ByteString end = range.end();
 
             @Override
@@ -163,8 +174,8 @@ final class Partition {
                 if (!changes.containsKey(key)) {
                     cells.put(StateKeys.decodeCell(key, value));
                 }
-                sizeBytes += value.length;
-                boolean isFull = ++count >= maxCount || sizeBytes >= maxBytes;
+
+                boolean isFull = ++count >= maxCount || cells.getHeapBytes() - initialBytes >= maxBytes;
                 if (isFull) {
                     end = KeyRange.ofKey(key).end();
                 }

@@ -46,11 +46,18 @@ final class PartitionCache {
                     changedPartitions.get(name), () -> new Partition(store, keys.ofPartition(name), checkpointVersion));
             recentPartitions.put(name, partition);
         }
-        T result = action.apply(partition);
-        if (partition.hasChanges()) {
-            changedPartitions.putIfAbsent(name, partition);
+        try {
+            return action.apply(partition);
+        } finally {
+            if (partition.hasChanges()) {
+                changedPartitions.putIfAbsent(name, partition);
+            }
+            addHeapBytes(partition.getHeapBytes() - previousBytes);
+            evictPartitions();
         }
-        addHeapBytes(partition.getHeapBytes() - previousBytes);
+    }
+
+    private void evictPartitions() {
         while (budget.mustEvict(heapBytes)) {
             Partition evicted =
                     requireNonNull(recentPartitions.pollFirstEntry()).getValue();
@@ -59,7 +66,6 @@ final class PartitionCache {
                 evicted.evictStoredCells(checkpointVersion);
             }
         }
-        return result;
     }
 
     private void addHeapBytes(long deltaBytes) {

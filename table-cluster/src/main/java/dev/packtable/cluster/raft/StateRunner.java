@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.metadata.ReadTooLargeException;
 import dev.packtable.cluster.metadata.StateSummary;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
@@ -228,6 +229,9 @@ final class StateRunner {
                     result.complete(action.get());
                     return;
                 }
+            } catch (ReadTooLargeException e) {
+                result.completeExceptionally(e);
+                return;
             } catch (RuntimeException | Error e) {
                 reportFailure(stateIndex, e);
             }

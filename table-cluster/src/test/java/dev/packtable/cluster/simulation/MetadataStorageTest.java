@@ -1,6 +1,7 @@
 package dev.packtable.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataLimits;
@@ -10,6 +11,7 @@ import dev.packtable.cluster.raft.StoredStates;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -216,6 +219,24 @@ class MetadataStorageTest {
         follower.start();
 
         assertCellCount(cluster.client, 200);
+    }
+
+    @Test
+    void readThatExceedsTheHeapLimitIsRefusedAndTheGroupGoesOn() {
+        SimulatedCluster cluster = createCluster(4);
+        SimulatedClient client = cluster.client;
+        for (int index = 0; index < 20; index++) {
+            Mutation put = new Mutation.Put(
+                    ByteString.copyFromUtf8("large" + index), ByteString.copyFrom(new byte[1_000_000]));
+            client.await(client.metadata.write(client.process, ByteString.EMPTY, List.of(), List.of(put)));
+        }
+        IntFunction<ReadResult> read = limit -> client.await(client.metadata.read(
+                client.process, ByteString.EMPTY, List.of(new RangeQuery(KeyRange.ALL, 0, limit))));
+
+        assertThatThrownBy(() -> read.apply(100))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageStartingWith("the metadata read needs more than 16777216 bytes");
+        assertThat(read.apply(10).cells().getFirst()).hasSize(10);
     }
 
     @Test
