@@ -36,6 +36,25 @@ fetch of jgit from 12 / 16 to 8 / 9.
 - **Chain bases.** A file's chain runs through one chunk of each compaction since the tip tree was stored, and only a chunk named the next one.
   The field adds 5 to 10 kB to the headers that a fetch reads.
 
+## A front end that is only behind
+
+I had tuned for empty caches, and assumed that partly filled ones could only be better. With 16 stores that keep their caches and a random one for each request, they were worse:
+one cached header made the pool count as warm, and the headers of the missed pushes were then found one at a time.
+
+| jgit, 16 stores | Push | Fetch | Depth-1 fetch | Depth-1 plan |
+| --- | --- | --- | --- | --- |
+| Release 0.3.0 | 12 / 22 | 5 / 7 | 17 / 23 | 17 / 26 |
+| The changes above, and [tree comparison](../docs/git-protocol.md#packs) | 10 / 18 | 5 / 7 | 7 / 14 | 12 / 21 |
+| The member's missing headers in one batch | 5 / 7 | 3 / 4 | 3 / 6 | 2 / 6 |
+
+Reading all missing headers would make each request of a large fork network pay for its siblings' pushes. So a segment record names its
+layout group, and a request reads ahead only its own. The median fetch reads 41 kB instead of 28.
+
+## A large tree
+
+In a generated repository of 100,000 files, the tip index exceeds what a push may read. A push took 14 / 16 round trips in release 0.3.0, 12 / 13 with the changes above,
+and 8 / 8 once the header marked the chunks with trees, so that it reads only their local indexes. The depth-1 plan went from 36 / 38 to 6 / 6.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -72,5 +91,5 @@ The bytes did not fall, except for depth-1 clones and fetches. Mean kB of jgit; 
 1. Read ranges of a chunk. That needs a checksum per 16 KiB and each entry's offset outside the chunk, and a ranged read in the table. Smaller chunks are no substitute, since each adds 100 bytes to a header that every request reads.
 2. Keep a push's graph node in its segment record, so that a fetch reads only the headers whose data it sends.
 3. Name a repository's ref layers in its name cell as a hint, which would give a poll 2 round trips.
-4. A tip tree of over 27,000 objects gives a push no tip index, and so one lookup per small directory. Marking the chunks that hold trees would let it read only their local indexes.
+4. A compaction in a fork network mixes layout groups, so a front end that is behind finds that segment's header and objects on demand. This is not measured.
 5. Affinity between front ends is not built.

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -32,13 +34,21 @@ class ColdRequestBenchmark {
     private static final int COMMIT_COUNT = Integer.getInteger("replay.commits", 300);
     private static final boolean IS_TRACED = Boolean.getBoolean("replay.trace");
     private static final String BLAMED_PATH = System.getProperty("replay.path");
+
+    /** Each request picks one of this many stores, which keep their caches. With 0, it gets a new store. */
+    private static final int FRONTEND_COUNT = Integer.getInteger("replay.frontends", 0);
+
     private static final int PUSHES_PER_CLONE = 10;
     private static final int HAVE_COUNT = 16;
     private static final ObjectId UNKNOWN_ID = ObjectId.fromString("1".repeat(40));
 
     private final Map<String, List<Cost>> costsByRequest = new LinkedHashMap<>();
+    private final Map<Integer, Frontend> frontends = new HashMap<>();
+    private final Random random = new Random(1);
     private StoreFixture fixture;
     private StoreOptions options;
+
+    private record Frontend(RoundTripCounter counter, RepositoryStore store) {}
 
     private record Cost(int roundTripCount, long readBytes) {}
 
@@ -156,10 +166,17 @@ class ColdRequestBenchmark {
     }
 
     private void measure(String name, Request request) throws IOException {
-        RoundTripCounter counter = new RoundTripCounter();
+        int index = FRONTEND_COUNT == 0 ? 0 : random.nextInt(FRONTEND_COUNT);
+        Frontend frontend = frontends.computeIfAbsent(index, _ -> {
+            RoundTripCounter newCounter = new RoundTripCounter();
+            return new Frontend(newCounter, newCounter.createColdStore(fixture, options));
+        });
+        RoundTripCounter counter = frontend.counter();
+        counter.reset();
         double startBytes = getReadBytes();
-        try (RepositoryStore store = counter.createColdStore(fixture, options)) {
-            request.send(store.open(UPSTREAM));
+        request.send(frontend.store().open(UPSTREAM));
+        if (FRONTEND_COUNT == 0) {
+            frontends.remove(index).store().close();
         }
         Cost cost = new Cost(counter.getRoundTripCount(), (long) (getReadBytes() - startBytes));
         costsByRequest.computeIfAbsent(name, _ -> new ArrayList<>()).add(cost);

@@ -5,7 +5,12 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.maintenance.TestMaintenance;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.proto.DataChunkRecord;
+import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.proto.SegmentRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +24,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The sequential round trips of small requests through a store with empty caches, from the name's lookup on. The pool has an
@@ -108,6 +115,64 @@ class ColdRoundTripTest {
                                 StoreFixture.pushCommands(repository, List.of(new RefCommand(MAIN, parent, tip)), pack))
                         .containsOnly(UPDATED));
 
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void storeThatMissedPushesReadsOnlyTheMembersHeadersAndAllAtOnce() throws IOException {
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            ObjectId have = commits.getLast();
+            StoreFixture.fetchDepthOnePack(store.open(UPSTREAM), have);
+            fixture.store.fork(UPSTREAM, StoreFixture.FORK);
+            for (int i = 0; i < 7; i++) {
+                fixture.push(UPSTREAM, MAIN, createEdit());
+                fixture.push(
+                        StoreFixture.FORK,
+                        "refs/heads/topic" + i,
+                        fixture.history.createCommit(Map.of("fork", "edit " + i), have));
+            }
+            counter.reset();
+
+            StoreFixture.fetchDepthOnePack(store.open(UPSTREAM), commits.getLast());
+        }
+        assertThat(counter.formatCalls().lines().filter(call -> call.contains("SegmentMap.readSegments")))
+                .singleElement()
+                .asString()
+                .contains("2. read 7 ");
+    }
+
+    /** A front end of release 0.3.0 does no maintenance in a pool whose segment record has an unknown field. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void readHintsAreWrittenFromClusterVersion4(int clusterVersion) throws IOException {
+        Tables tables = new Tables(
+                fixture.chunks,
+                fixture.objectIndex,
+                StoreFixture.withClusterVersion(fixture.tables.metadata(), clusterVersion));
+        ObjectId parent = commits.getLast();
+        files.put("large", TestHistory.createRandomBytes(random, 100_000));
+        ObjectId tip = createEdit();
+        try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
+            assertThat(StoreFixture.pushPack(
+                            store.open(UPSTREAM),
+                            MAIN,
+                            tip,
+                            fixture.history.createThinPack(List.of(tip), List.of(parent))))
+                    .isEqualTo(UPDATED);
+        }
+
+        ObjectLoader loader = fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
+        SegmentRecord record = loader.getManifest().getSegments().getLast().record();
+        List<DataChunkRecord> chunks =
+                SegmentHeader.parseFrom(loader.readValue(record.getHeader())).getDataChunksList();
+        assertThat(List.of(
+                        record.hasLayoutGroup(),
+                        chunks.stream().anyMatch(DataChunkRecord::getHasTrees),
+                        chunks.stream().anyMatch(chunk -> chunk.getChainBasesCount() > 0)))
+                .containsOnly(clusterVersion == 4);
         fixture.assertCloneIsExact(UPSTREAM);
     }
 

@@ -27,6 +27,7 @@ public final class RoundTripCounter {
     private int runningThreadCount = 1;
     private int blockedCallCount;
     private int roundTripCount;
+    private int countAtReset;
     private final List<String> calls = new CopyOnWriteArrayList<>();
 
     /** Returns a store with empty caches whose calls are counted. */
@@ -40,8 +41,14 @@ public final class RoundTripCounter {
                 tables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), ObjectHasher.SHA_1);
     }
 
+    /** Returns the round trips since the last {@link #reset}. */
     public synchronized int getRoundTripCount() {
-        return roundTripCount;
+        return roundTripCount - countAtReset;
+    }
+
+    public synchronized void reset() {
+        countAtReset = roundTripCount;
+        calls.clear();
     }
 
     /** Returns one line for each table call, with its round trip and its callers. */
@@ -130,7 +137,7 @@ public final class RoundTripCounter {
         while (roundTripCount == startCount) {
             wait();
         }
-        return startCount;
+        return startCount - countAtReset;
     }
 
     private synchronized void addRunningThreads(int count) {

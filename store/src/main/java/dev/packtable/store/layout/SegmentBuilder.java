@@ -213,7 +213,7 @@ public final class SegmentBuilder {
         StoredValue storedHeader = chunks.writeValue(header.toByteString());
         chunks.flush();
         RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
-        SegmentRecord record = SegmentRecord.newBuilder()
+        SegmentRecord.Builder record = SegmentRecord.newBuilder()
                 .setHeader(storedHeader)
                 .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
                 .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
@@ -223,9 +223,9 @@ public final class SegmentBuilder {
                         nodes.stream().mapToLong(GraphNode::getSerializedSize).sum())
                 .setChunkCount(chunks.getChunkCount())
                 .setStoredBytes(chunks.getWrittenBytes())
-                .setIsSuperseding(!superseded.isEmpty())
-                .build();
-        return new Result(record, Codecs.decodeBitmap(header.getExternalBases()));
+                .setIsSuperseding(!superseded.isEmpty());
+        writer.findCommonGroup().ifPresent(record::setLayoutGroup);
+        return new Result(record.build(), Codecs.decodeBitmap(header.getExternalBases()));
     }
 
     /**

@@ -84,6 +84,7 @@ public final class ObjectLoader implements DeltaSource {
     private final SegmentMap segments;
     private final boolean isSuccessor;
     private volatile @Nullable RoaringBitmap dead;
+    private volatile List<SegmentEntry> initialSegments = List.of();
     private volatile TipIndex tips = TipIndex.EMPTY;
 
     /** The loader of the newest snapshot that {@link #callRelocating} has read. */
@@ -307,15 +308,28 @@ public final class ObjectLoader implements DeltaSource {
                 .toList()));
     }
 
-    /** Returns whether the pool has segments, and this process holds the header of none. */
-    public boolean isCold() {
-        return !getManifest().getSegments().isEmpty()
-                && getManifest().getSegments().stream().noneMatch(segments::isLoaded);
+    /**
+     * Selects the headers that a fetch or push of a member with {@code layoutGroup} probably needs and this process lacks, and
+     * returns whether there are any. Those are the member's own, or those of any member if the process has no header of the pool.
+     */
+    public boolean selectInitialSegments(int layoutGroup) {
+        initialSegments = isCold()
+                ? getManifest().listOldestAndNewest()
+                : getManifest().listOldestAndNewest().stream()
+                        .filter(entry -> entry.record().hasLayoutGroup()
+                                && entry.record().getLayoutGroup() == layoutGroup
+                                && !segments.isLoaded(entry))
+                        .toList();
+        return !initialSegments.isEmpty();
     }
 
-    /** Reads in one batch the headers that most requests need: those of the oldest and of the newest segments. */
+    private boolean isCold() {
+        return getManifest().getSegments().stream().noneMatch(segments::isLoaded);
+    }
+
+    /** Reads the headers of {@link #selectInitialSegments} in one batch. */
     public void loadInitialSegments() {
-        loadSegments(getManifest().listOldestAndNewest());
+        loadSegments(initialSegments);
     }
 
     /** Lets later reads find most objects of the pool's current trees without the object index or a locator, if those are few. */
@@ -327,18 +341,15 @@ public final class ObjectLoader implements DeltaSource {
     public void loadTipTrees() {
         long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);
         TipIndex index = loadTipIndex(maxBytes);
-        if (index.isNew()) {
-            ignoreDataLoss(() -> index.listTreeChunks(maxBytes).stream()
-                    .gather(Gatherers.windowFixed(2 * BATCH_SIZE))
-                    .forEach(this::readChunks));
-        }
+        ignoreDataLoss(() -> index.claimTreeChunks(maxBytes).stream()
+                .filter(address -> !isChunkCached(address))
+                .gather(Gatherers.windowFixed(2 * BATCH_SIZE))
+                .forEach(this::readChunks));
     }
 
     private TipIndex loadTipIndex(long maxBytes) {
         ignoreDataLoss(() -> {
-            if (isCold()) {
-                loadInitialSegments();
-            }
+            loadSegments(isCold() ? getManifest().listOldestAndNewest() : initialSegments);
             tips = TipIndex.load(
                     getManifest().listOldestAndNewest(),
                     segments,

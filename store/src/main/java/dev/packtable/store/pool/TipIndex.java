@@ -20,18 +20,18 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the objects that the current trees of a pool are likely to have, without a read: those of the stored tip tree, and those
- * that were pushed since. Immutable. What it loads does not depend on a request's IDs, so its cost reveals nothing of other
+ * that were pushed since. Thread-safe. What it loads does not depend on a request's IDs, so its cost reveals nothing of other
  * members. See journal/cold-round-trips.md.
  *
  * @param tables those of the segments with a tip tree come first, since they have most objects
- * @param isNew whether local indexes were read for this instance, so that the process probably lacks the trees too
  */
-record TipIndex(Map<SegmentEntry, LocalIndexTable> tables, boolean isNew) {
-    static final TipIndex EMPTY = new TipIndex(Map.of(), /* isNew= */ false);
+record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
+    static final TipIndex EMPTY = new TipIndex(Map.of());
 
     /**
-     * Covers the loaded segments among {@code entries} whose local indexes fit {@code maxBytes}, with at most one round trip. A
-     * process that has the tip tree reads nothing: in a busy pool, most new segments are of other members.
+     * Covers the loaded segments among {@code entries} whose local indexes fit {@code maxBytes}, or else those of their trees, with
+     * at most one round trip. A process that has the tip tree reads none of a segment with several layout groups, which has
+     * mostly the objects of other members.
      */
     static TipIndex load(
             List<SegmentEntry> entries, SegmentMap segments, ChunkStore chunks, SharedCache cache, long maxBytes) {
@@ -42,35 +42,38 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables, boolean isNew) {
                 .toList();
         List<TableKey> keys = new ArrayList<>();
         long remainingBytes = maxBytes;
-        boolean mayRead = false;
+        boolean isTipTreeNew = false;
+
         for (SegmentEntry entry : candidates) {
             Segment segment = segments.getSegment(entry);
-            TableKey key = new TableKey(entry);
-            if (cache.contains(key)) {
-                keys.add(key);
-                continue;
-            }
-            List<ChunkAddress> localIndexes = segment.listTipIndexes();
-            long sizeBytes = localIndexes.stream().mapToLong(ChunkAddress::size).sum();
-            if (sizeBytes <= remainingBytes
-                    && (mayRead || segment.hasTipTree() || localIndexes.stream().allMatch(chunks::isCached))) {
-                keys.add(key);
-                remainingBytes -= sizeBytes;
-                mayRead |= segment.hasTipTree();
+            for (TableKey key : List.of(
+                    new TableKey(entry, /* isTreesOnly= */ false), new TableKey(entry, /* isTreesOnly= */ true))) {
+                if (cache.contains(key)) {
+                    keys.add(key);
+                    break;
+                }
+                List<ChunkAddress> localIndexes = segment.listTipIndexes(key.isTreesOnly());
+                long sizeBytes =
+                        localIndexes.stream().mapToLong(ChunkAddress::size).sum();
+                if (sizeBytes > 0 && sizeBytes <= remainingBytes) {
+
+                    isTipTreeNew |= segment.hasTipTree();
+                    if (isTipTreeNew
+                            || entry.record().hasLayoutGroup()
+                            || localIndexes.stream().allMatch(chunks::isCached)) {
+                        keys.add(key);
+                        remainingBytes -= sizeBytes;
+                    }
+                    break;
+                }
             }
         }
-        List<LocalIndexTable> tables = cache.getAll(
-                keys,
-                missing -> readTables(
-                        missing.stream()
-                                .map(key -> segments.getSegment(key.entry()))
-                                .toList(),
-                        chunks));
+        List<LocalIndexTable> tables = cache.getAll(keys, missing -> readTables(missing, segments, chunks));
         Map<SegmentEntry, LocalIndexTable> tablesBySegment = new LinkedHashMap<>();
         for (int i = 0; i < keys.size(); i++) {
             tablesBySegment.put(keys.get(i).entry(), tables.get(i));
         }
-        return new TipIndex(tablesBySegment, mayRead);
+        return new TipIndex(tablesBySegment);
     }
 
     /** Returns a listed copy of {@code id} for whose number {@code isValid} holds, or null. */
@@ -104,12 +107,12 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables, boolean isNew) {
         return selected;
     }
 
-    /** Returns the first chunks with trees that fit {@code maxBytes}. */
-    List<ChunkAddress> listTreeChunks(long maxBytes) {
+    /** Returns the first chunks with trees that fit {@code maxBytes}, of the tables that no earlier call has covered. */
+    List<ChunkAddress> claimTreeChunks(long maxBytes) {
         List<ChunkAddress> addresses = new ArrayList<>();
         long totalBytes = 0;
         for (LocalIndexTable table : tables.values()) {
-            for (ChunkAddress address : table.listTreeChunks()) {
+            for (ChunkAddress address : table.claimTreeChunks()) {
                 totalBytes += address.size();
                 if (totalBytes > maxBytes) {
                     return addresses;
@@ -120,21 +123,26 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables, boolean isNew) {
         return addresses;
     }
 
-    private static List<LocalIndexTable> readTables(List<Segment> segments, ChunkStore chunks) {
-        List<byte[]> localIndexes = chunks.readAll(segments.stream()
-                .flatMap(segment -> segment.listTipIndexes().stream())
-                .toList());
+    private static List<LocalIndexTable> readTables(List<TableKey> keys, SegmentMap segments, ChunkStore chunks) {
+        List<List<ChunkAddress>> addresses = keys.stream()
+                .map(key -> segments.getSegment(key.entry()).listTipIndexes(key.isTreesOnly()))
+                .toList();
+        List<byte[]> localIndexes =
+                chunks.readAll(addresses.stream().flatMap(List::stream).toList());
         List<LocalIndexTable> tables = new ArrayList<>();
         int start = 0;
-        for (Segment segment : segments) {
-            int end = start + segment.listTipIndexes().size();
-            tables.add(new LocalIndexTable(segment, localIndexes.subList(start, end)));
+        for (int i = 0; i < keys.size(); i++) {
+            int end = start + addresses.get(i).size();
+            tables.add(new LocalIndexTable(
+                    segments.getSegment(keys.get(i).entry()),
+                    keys.get(i).isTreesOnly(),
+                    localIndexes.subList(start, end)));
             start = end;
         }
         return tables;
     }
 
-    private record TableKey(SegmentEntry entry) implements SharedCache.Key<LocalIndexTable> {
+    private record TableKey(SegmentEntry entry, boolean isTreesOnly) implements SharedCache.Key<LocalIndexTable> {
         @Override
         public int getSizeBytes(LocalIndexTable value) {
             return value.getHeapBytes();

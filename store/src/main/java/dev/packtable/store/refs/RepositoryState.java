@@ -350,11 +350,11 @@ public final class RepositoryState {
     }
 
     /**
-     * Runs {@code firstReads} of a fetch or push. If this process holds nothing of the pool, they run in parallel, and their first
+     * Runs {@code firstReads} of a fetch or push. If this process lacks headers that it probably needs, they run in parallel, and their first
      * round trip also loads the refs, the stored bitmaps and the segment headers. See journal/cold-fetches.md.
      */
     public void startTransfer(Runnable... firstReads) {
-        if (!loader.isCold()) {
+        if (!loader.selectInitialSegments(id.getLayoutGroup())) {
             Stream.of(firstReads).forEach(Runnable::run);
             return;
         }

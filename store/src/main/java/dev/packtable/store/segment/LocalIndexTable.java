@@ -7,21 +7,24 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The local indexes of the {@linkplain Segment#listTipIndexes tip chunks} of one segment, searchable by object ID and by number.
- * Immutable. For the objects that it lists, it replaces the object index and the locator.
+ * Thread-safe. For the objects that it lists, it replaces the object index and the locator.
  */
 public final class LocalIndexTable {
     private static final int HASH_BYTES_PER_ROW = 32;
 
     private final Int2ObjectMap<byte[]> localIndexesByChunk = new Int2ObjectOpenHashMap<>();
     private final List<ChunkAddress> treeChunks = new ArrayList<>();
+    private final AtomicBoolean areTreeChunksClaimed = new AtomicBoolean();
     private final RoaringBitmap numbers;
 
     /** The values are those of a {@link LocatorPage}. */
@@ -31,14 +34,15 @@ public final class LocalIndexTable {
     private final Int2IntMap locationsByIdPrefix;
 
     /** {@code localIndexes} are the contents of {@link Segment#listTipIndexes}. */
-    public LocalIndexTable(Segment segment, List<byte[]> localIndexes) {
+    public LocalIndexTable(Segment segment, boolean isTreesOnly, List<byte[]> localIndexes) {
+        IntList chunkIndexes = segment.listTipChunkIndexes(isTreesOnly);
         int rowCount = localIndexes.stream()
                 .mapToInt(rows -> rows.length / ObjectInfo.BYTES)
                 .sum();
         locationsByNumber = new Int2IntOpenHashMap(rowCount);
         locationsByIdPrefix = new Int2IntOpenHashMap(rowCount);
         for (int i = 0; i < localIndexes.size(); i++) {
-            int chunkIndex = segment.getTipChunkIndexes().getInt(i);
+            int chunkIndex = chunkIndexes.getInt(i);
             localIndexesByChunk.put(chunkIndex, localIndexes.get(i));
             boolean hasTree = false;
             for (int entry = 0; entry < localIndexes.get(i).length / ObjectInfo.BYTES; entry++) {
@@ -61,9 +65,9 @@ public final class LocalIndexTable {
                 + locationsByNumber.size() * (ObjectInfo.BYTES + HASH_BYTES_PER_ROW);
     }
 
-    /** Returns the data chunks that hold a tree. */
-    public List<ChunkAddress> listTreeChunks() {
-        return treeChunks;
+    /** Returns the data chunks that hold a tree, but only to the first caller, which loads them for the process. */
+    public List<ChunkAddress> claimTreeChunks() {
+        return areTreeChunksClaimed.getAndSet(true) ? List.of() : treeChunks;
     }
 
     /** Returns the listed objects. The caller must not modify the bitmap. */

@@ -38,6 +38,7 @@ public final class Segment {
     private final ByteString crossChunkBases;
     private final List<DataChunkAddress> dataChunks;
     private final IntList tipTreeChunkIndexes;
+    private final BitSet chunksWithTrees = new BitSet();
     private final PageDirectory locator;
     private final PageDirectory graph;
 
@@ -62,6 +63,9 @@ public final class Segment {
                 .toList();
         tipTreeChunkIndexes = IntArrayList.toList(IntStream.range(0, dataChunks.size())
                 .filter(i -> header.getDataChunks(i).getHasTipTreeObjects()));
+        IntStream.range(0, dataChunks.size())
+                .filter(i -> header.getDataChunks(i).getHasTrees())
+                .forEach(chunksWithTrees::set);
         locator = new PageDirectory(writeId, header.getLocatorPagesList());
         graph = new PageDirectory(writeId, header.getGraphPagesList());
     }
@@ -107,16 +111,21 @@ public final class Segment {
         return !tipTreeChunkIndexes.isEmpty();
     }
 
-    /** Returns the local indexes that can list objects of a branch's current tree: those of the tip tree, or all if there is none. */
-    public List<ChunkAddress> listTipIndexes() {
-        return getTipChunkIndexes()
+    /**
+     * Returns the local indexes that can list objects of a branch's current tree: those of the tip tree, or all if there is none.
+     * With {@code isTreesOnly}, it returns only those that the header marks as having trees.
+     */
+    public List<ChunkAddress> listTipIndexes(boolean isTreesOnly) {
+        return listTipChunkIndexes(isTreesOnly)
                 .intStream()
                 .mapToObj(i -> dataChunks.get(i).index())
                 .toList();
     }
 
-    IntList getTipChunkIndexes() {
-        return hasTipTree() ? tipTreeChunkIndexes : IntArrayList.toList(IntStream.range(0, dataChunks.size()));
+    IntList listTipChunkIndexes(boolean isTreesOnly) {
+        return IntArrayList.toList(
+                (hasTipTree() ? tipTreeChunkIndexes.intStream() : IntStream.range(0, dataChunks.size()))
+                        .filter(i -> !isTreesOnly || chunksWithTrees.get(i)));
     }
 
     DataChunkAddress getDataChunk(int index) {

@@ -1,5 +1,7 @@
 package dev.packtable.store.segment;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.chunk.ChunkSequence;
@@ -24,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -50,17 +53,22 @@ public final class SegmentWriter {
     private final boolean canSplitPages;
     private final boolean canWriteRuns;
     private final boolean writesChainBases;
+    private final boolean writesReadHints;
     private final ChunkSequence dataSequence = new ChunkSequence();
     private final ChunkSequence indexSequence = new ChunkSequence();
     private final ChunkSequence pageSequence = new ChunkSequence();
     private int inlineBytes;
     private boolean hasTipTreeObjects;
+    private boolean hasTrees;
+    private int lastGroup;
+    private boolean hasSeveralGroups;
 
     public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount, int clusterVersion) {
         canSplitPages = ClusterVersion.V3.isEnabledAt(clusterVersion);
         canWriteRuns = ClusterVersion.V4.isEnabledAt(clusterVersion);
-        writesChainBases = ClusterVersion.V4.isEnabledAt(clusterVersion)
-                && !chunks.getRuntime().exceeds(Threshold.CHAIN_BASE_OBJECT_COUNT, expectedObjectCount);
+        writesReadHints = ClusterVersion.V4.isEnabledAt(clusterVersion);
+        writesChainBases =
+                writesReadHints && !chunks.getRuntime().exceeds(Threshold.CHAIN_BASE_OBJECT_COUNT, expectedObjectCount);
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
@@ -76,6 +84,9 @@ public final class SegmentWriter {
                 || dataChunk.getRowCount() == LocatorPage.MAX_ENTRIES_PER_CHUNK) {
             finishChunk(List.of());
         }
+        hasSeveralGroups |= locatorRows.position() > 0 && info.group() != lastGroup;
+        lastGroup = info.group();
+        hasTrees |= type == OBJ_TREE;
         locatorRows.put(LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type));
         localIndex.writeBytes(info.encode());
         hasTipTreeObjects |= isInTipTree;
@@ -92,6 +103,11 @@ public final class SegmentWriter {
         if (dataChunk.getSizeBytes() >= MIN_GROUP_CHUNK_BYTES) {
             finishChunk(List.of());
         }
+    }
+
+    /** Returns the layout group of all objects, if they have one and the cluster version lets a segment record name it. */
+    public OptionalInt findCommonGroup() {
+        return writesReadHints && !hasSeveralGroups ? OptionalInt.of(lastGroup) : OptionalInt.empty();
     }
 
     /** Writes the rest, and returns the header, which the caller stores. {@code nodes} must be sorted by number. */
@@ -146,7 +162,8 @@ public final class SegmentWriter {
                 .setData(storeChunk(dataChunk.build(), dataSequence))
                 .setIndex(storeChunk(localIndex.toByteArray(), indexSequence))
                 .addAllContinuations(continuations)
-                .setHasTipTreeObjects(hasTipTreeObjects);
+                .setHasTipTreeObjects(hasTipTreeObjects)
+                .setHasTrees(writesReadHints && hasTrees);
         if (writesChainBases
                 && record.getData().hasId()
                 && chainBases.intStream().anyMatch(base -> base > 0)) {
@@ -154,6 +171,7 @@ public final class SegmentWriter {
         }
         header.addDataChunks(record);
         hasTipTreeObjects = false;
+        hasTrees = false;
         localIndex.reset();
         entriesByNumber.clear();
         entryOffsets.clear();
