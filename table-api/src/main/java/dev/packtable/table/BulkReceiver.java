@@ -10,6 +10,9 @@ public interface BulkReceiver {
      */
     byte[] allocateArray(int sizeBytes);
 
-    /** Like {@link CellVerifier#isValid}, for the remaining bytes of {@code value}, which has an accessible array. */
-    boolean isValid(CellKey key, ByteBuffer value);
+    /**
+     * Like {@link CellVerifier#isValid}, for the remaining bytes of {@code value}. The table has computed their
+     * {@link ValueChecksum} as they arrived, while they were in the CPU's cache.
+     */
+    boolean isValid(CellKey key, ByteBuffer value, long checksum);
 }

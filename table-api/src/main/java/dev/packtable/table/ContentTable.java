@@ -38,7 +38,11 @@ public interface ContentTable {
      * own array from {@code receiver}. Adjacent rows share a request, and these requests delay no other call.
      */
     default List<ByteBuffer> readBulk(List<CellKey> keys, BulkReceiver receiver) {
-        return read(keys, (key, value) -> receiver.isValid(key, ByteBuffer.wrap(value))).stream()
+        return read(
+                        keys,
+                        (key, value) -> receiver.isValid(
+                                key, ByteBuffer.wrap(value), ValueChecksum.compute(ByteBuffer.wrap(value))))
+                .stream()
                 .map(value -> ByteBuffer.wrap(receiver.allocateArray(value.length))
                         .put(value)
                         .flip())

@@ -32,7 +32,8 @@ public final class ExpectedCells implements BulkReceiver {
     }
 
     @Override
-    public boolean isValid(CellKey key, ByteBuffer value) {
+    public boolean isValid(CellKey key, ByteBuffer value, long checksum) {
+        assertThat(checksum).isEqualTo(ValueChecksum.compute(value));
         return value.equals(ByteBuffer.wrap(values.get(key)));
     }
 

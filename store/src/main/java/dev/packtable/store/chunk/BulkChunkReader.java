@@ -63,8 +63,8 @@ final class BulkChunkReader implements BulkReceiver {
     }
 
     @Override
-    public boolean isValid(CellKey key, ByteBuffer value) {
-        return ChunkRows.matchesChecksum(key.row(), value);
+    public boolean isValid(CellKey key, ByteBuffer value, long checksum) {
+        return ChunkRows.matchesChecksum(key.row(), value, checksum);
     }
 
     private @Nullable ChunkLease leaseIfCached(ChunkAddress.Stored address, CachePriority priority) {

@@ -3,10 +3,9 @@ package dev.packtable.store.chunk;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ValueChecksum;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 
 /**
  * Encodes the rows of the chunk table. A row is the chunk's ID, which is its SHA-256. Since cluster version 4, the row of a
@@ -26,7 +25,7 @@ final class ChunkRows {
     }
 
     static ByteString encode(ByteString runPrefix, ByteString id, ByteBuffer chunk) {
-        return runPrefix.concat(id).concat(Codecs.encodeLongs(computeChecksum(chunk)));
+        return runPrefix.concat(id).concat(Codecs.encodeLongs(ValueChecksum.compute(chunk)));
     }
 
     /** Of an ID, returns the prefix of the run that starts with that chunk. */
@@ -44,19 +43,15 @@ final class ChunkRows {
 
     /** Compares the ID if {@code row} has no checksum. */
     static boolean matchesChecksum(ByteString row, ByteBuffer chunk) {
-        return hasChecksum(row) ? row.endsWith(Codecs.encodeLongs(computeChecksum(chunk))) : matchesId(row, chunk);
+        return matchesChecksum(row, chunk, hasChecksum(row) ? ValueChecksum.compute(chunk) : 0);
+    }
+
+    /** {@code checksum} is the {@link ValueChecksum} of {@code chunk}. */
+    static boolean matchesChecksum(ByteString row, ByteBuffer chunk, long checksum) {
+        return hasChecksum(row) ? row.endsWith(Codecs.encodeLongs(checksum)) : matchesId(row, chunk);
     }
 
     static boolean hasChecksum(ByteString row) {
         return row.size() == CHECKSUM_OFFSET + Long.BYTES;
-    }
-
-    /** The polynomials of CRC-32C and CRC-32 are coprime, so the pair is a CRC of 64 bits. The JVM has intrinsics for both. */
-    private static long computeChecksum(ByteBuffer chunk) {
-        CRC32C high = new CRC32C();
-        high.update(chunk.duplicate());
-        CRC32 low = new CRC32();
-        low.update(chunk.duplicate());
-        return high.getValue() << Integer.SIZE | low.getValue();
     }
 }

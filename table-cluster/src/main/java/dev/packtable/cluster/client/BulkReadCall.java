@@ -1,9 +1,9 @@
 package dev.packtable.cluster.client;
 
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.table.BulkReceiver;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +31,7 @@ final class BulkReadCall extends CellReadCall {
     }
 
     @Override
-    boolean isValid(Slot slot, ByteBuffer value, int checksum) {
-        return receiver.isValid(slot.cellKey, value.duplicate());
+    boolean isValid(Slot slot, Attachment.Bytes value, int checksum) {
+        return receiver.isValid(slot.cellKey, value.toBuffer(), value.checksum());
     }
 }

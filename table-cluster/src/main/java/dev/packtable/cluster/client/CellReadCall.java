@@ -8,6 +8,7 @@ import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.FoundCells;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.CellKey;
@@ -56,7 +57,7 @@ abstract class CellReadCall extends ReplicaCall {
     }
 
     /** {@code checksum} is the one that the replica has stored with {@code value}. */
-    abstract boolean isValid(Slot slot, ByteBuffer value, int checksum);
+    abstract boolean isValid(Slot slot, Attachment.Bytes value, int checksum);
 
     /** Clients without a zone prefer the same replica of a key, so that only one page cache needs to hold it. */
     final CompletableFuture<Done> read() {
@@ -89,9 +90,9 @@ abstract class CellReadCall extends ReplicaCall {
         FoundCells found = reply.response().getFoundCells();
         for (int index = 0; index < found.getKeyIndexesCount(); index++) {
             Slot slot = requested.get(found.getKeyIndexes(index));
-            ByteBuffer value = reply.getReceivedBuffer(index);
+            Attachment.Bytes value = reply.getReceivedBytes(index);
             if (slot.value == null && isValid(slot, value, found.getChecksums(index))) {
-                slot.value = value;
+                slot.value = value.toBuffer();
             }
         }
         if (reply.response().getCurrent()) {

@@ -1,12 +1,11 @@
 package dev.packtable.cluster.client;
 
 import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.table.CellVerifier;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Reads each value into a new array of its exact size. */
-@SuppressWarnings("ByteBufferBackingArray") // A value starts at index 0 of its array.
 final class PointReadCall extends CellReadCall {
     private final CellVerifier verifier;
 
@@ -16,7 +15,7 @@ final class PointReadCall extends CellReadCall {
     }
 
     @Override
-    boolean isValid(Slot slot, ByteBuffer value, int checksum) {
+    boolean isValid(Slot slot, Attachment.Bytes value, int checksum) {
         return verifier.equals(CellVerifier.CHECKSUM_ONLY)
                 ? ContentKeys.computeChecksum(slot.key, value.array()) == checksum
                 : verifier.isValid(slot.cellKey, value.array());

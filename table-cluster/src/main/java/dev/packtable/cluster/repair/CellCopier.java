@@ -236,7 +236,7 @@ public final class CellCopier {
         for (int index = 0; index < found.getKeyIndexesCount(); index++) {
             ContentCell cell = ContentKeys.createCell(
                     keys.getKeys(found.getKeyIndexes(index)),
-                    reply.getReceivedBuffer(index).array());
+                    reply.getReceivedBytes(index).array());
             if (cell.getChecksum() == found.getChecksums(index)) {
                 copies.add(cell);
             }

@@ -1,6 +1,8 @@
 package dev.packtable.cluster.rpc;
 
+import dev.packtable.table.ValueChecksum;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /** A value that follows a frame's header, so that Protocol Buffers never copies it. */
 public sealed interface Attachment {
@@ -9,10 +11,22 @@ public sealed interface Attachment {
     /** Frees an attachment that will not be sent. */
     default void release() {}
 
-    /** The first {@code size} bytes of {@code array}. It is the only form in which an attachment is received. */
-    record Bytes(byte[] array, int size) implements Attachment {
+    /** The first {@code size} bytes of {@code array}. It is the only form in which an attachment is received. Only a received attachment of {@link TrafficClass#BULK} has a {@code checksum}. */
+    record Bytes(byte[] array, int size, long checksum) implements Attachment {
+        Bytes(byte[] array, int size) {
+            this(array, size, 0);
+        }
+
         public Bytes(byte[] array) {
             this(array, array.length);
+        }
+
+        public ByteBuffer toBuffer() {
+            return ByteBuffer.wrap(array, 0, size);
+        }
+
+        Bytes withChecksum() {
+            return new Bytes(array, size, ValueChecksum.compute(toBuffer()));
         }
     }
 

@@ -174,7 +174,12 @@ final class Connection {
     }
 
     private void finishHandshake(Channel authenticated, Hello peer) {
-        FrameCodec.install(authenticated, peer, this::allocateAttachment, new ResponseHandler());
+        FrameCodec.install(
+                authenticated,
+                peer,
+                this::allocateAttachment,
+                trafficClass == TrafficClass.BULK,
+                new ResponseHandler());
         channel = authenticated;
         lastError = "connection closed";
         recordResponse();

@@ -41,6 +41,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private final AttachmentAllocator allocator;
+    private final boolean computesValueChecksums;
 
     /** Includes the checksums, if the peer sends them. */
     private final byte[] sizePrefix;
@@ -51,7 +52,8 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     private @Nullable FrameHeader header;
     private final List<Attachment> attachments = new ArrayList<>();
 
-    private FrameCodec(Hello peer, AttachmentAllocator allocator) {
+    private FrameCodec(Hello peer, AttachmentAllocator allocator, boolean computesValueChecksums) {
+        this.computesValueChecksums = computesValueChecksums;
         this.allocator = allocator;
         sizePrefix = new byte[peer.getSendsChecksums() ? CHECKED_PREFIX_BYTES : Integer.BYTES];
         part = new Attachment.Bytes(sizePrefix);
@@ -59,14 +61,24 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Makes an authenticated {@code channel} deliver frames to {@code frameHandler}. */
     static void install(Channel channel, Hello peer, ChannelHandler frameHandler) {
-        install(channel, peer, (_, sizeBytes) -> new byte[sizeBytes], frameHandler);
+        install(
+                channel,
+                peer,
+                (_, sizeBytes) -> new byte[sizeBytes],
+                /* computesValueChecksums= */ false,
+                frameHandler);
     }
 
-    static void install(Channel channel, Hello peer, AttachmentAllocator allocator, ChannelHandler frameHandler) {
+    static void install(
+            Channel channel,
+            Hello peer,
+            AttachmentAllocator allocator,
+            boolean computesValueChecksums,
+            ChannelHandler frameHandler) {
         channel.pipeline()
                 .addLast(
                         new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true),
-                        new FrameCodec(peer, allocator),
+                        new FrameCodec(peer, allocator, computesValueChecksums),
                         frameHandler);
     }
 
@@ -127,7 +139,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
             verifyChecksum(ByteBuffer.wrap(part.array()), HEADER_CHECKSUM_OFFSET);
             header = FrameHeader.parseFrom(part.array());
         } else {
-            attachments.add(part);
+            attachments.add(computesValueChecksums ? part.withChecksum() : part);
         }
         if (attachments.size() < header.getAttachmentSizesCount()) {
             int sizeBytes = checkPartSize(header.getAttachmentSizes(attachments.size()));

@@ -2,7 +2,6 @@ package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -42,17 +41,16 @@ public record Reply(Response response, List<Attachment> attachments) {
     Reply copyAttachments(IntFunction<byte[]> allocator) {
         List<Attachment> copies = new ArrayList<>();
         for (int index = 0; index < attachments.size(); index++) {
-            ByteBuffer value = getReceivedBuffer(index);
-            byte[] array = allocator.apply(value.limit());
-            value.get(array, 0, value.limit());
-            copies.add(new Attachment.Bytes(array, value.limit()));
+            Attachment.Bytes value = getReceivedBytes(index);
+            byte[] array = allocator.apply(value.size());
+            System.arraycopy(value.array(), 0, array, 0, value.size());
+            copies.add(new Attachment.Bytes(array, value.size()).withChecksum());
         }
         return new Reply(response, copies);
     }
 
-    /** The buffer spans its whole array, except in the reply to {@link Transport#callBulk}. */
-    public ByteBuffer getReceivedBuffer(int attachmentIndex) {
-        Attachment.Bytes bytes = (Attachment.Bytes) attachments.get(attachmentIndex);
-        return ByteBuffer.wrap(bytes.array(), 0, bytes.size());
+    /** The value fills its array, except in the reply to {@link Transport#callBulk}. */
+    public Attachment.Bytes getReceivedBytes(int attachmentIndex) {
+        return (Attachment.Bytes) attachments.get(attachmentIndex);
     }
 }
