@@ -75,6 +75,7 @@ public final class ObjectLoader implements DeltaSource {
     private static final int LOCATE_BATCH_SIZE = 256;
     private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
     private static final int MAX_RECENT_HEADER_COUNT = 64;
+    private static final int MAX_RETAINED_TIP_INDEX_BYTES = 1 << 20;
 
     /** The tables of larger local indexes would not stay in their cache. */
     private static final int CACHE_BYTES_PER_TIP_INDEX_BYTE = 8;
@@ -345,6 +346,16 @@ public final class ObjectLoader implements DeltaSource {
                 .filter(address -> !isChunkCached(address))
                 .gather(Gatherers.windowFixed(2 * BATCH_SIZE))
                 .forEach(this::readChunks));
+    }
+
+    /** A response holds its loader for as long as its client reads, which must not keep large tables that the cache has evicted. */
+    public void releaseLargeTipIndex() {
+        if (tips.tables().values().stream()
+                        .mapToLong(LocalIndexTable::getHeapBytes)
+                        .sum()
+                > MAX_RETAINED_TIP_INDEX_BYTES) {
+            tips = TipIndex.EMPTY;
+        }
     }
 
     private TipIndex loadTipIndex(long maxBytes) {

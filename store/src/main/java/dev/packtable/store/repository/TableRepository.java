@@ -177,8 +177,11 @@ record TableRepository(
 
     @Override
     public PackResponse planPack(FetchRequest request) {
-        return state.getLoader()
-                .callRelocating(loader -> new FetchPlanner(services, state, loader, request).planPack(trailers));
+        return state.getLoader().callRelocating(loader -> {
+            PackResponse response = new FetchPlanner(services, state, loader, request).planPack(trailers);
+            loader.releaseLargeTipIndex();
+            return response;
+        });
     }
 
     @Override
