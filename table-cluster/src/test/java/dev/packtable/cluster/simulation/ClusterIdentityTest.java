@@ -123,9 +123,12 @@ class ClusterIdentityTest {
     void newClientRefusesOtherClusterWhileAllItsSeedsAreDown() {
         SimulatedCluster cluster = createClusterWithForeignSeed();
         cluster.nodes.forEach(SimulatedNode::kill);
+        SimulatedClient client = new SimulatedClient(cluster, "new");
+        // A read would also fail after the adoption, unless the foreign seed leads its partition. This needs only the
+        // map.
         assertFixed(
                 "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(new SimulatedClient(cluster, "new")::getValue)
+                () -> assertThatThrownBy(() -> client.await(client.metadata.getClusterVersion(client.process)))
                         .isInstanceOf(UnavailableException.class));
     }
 }

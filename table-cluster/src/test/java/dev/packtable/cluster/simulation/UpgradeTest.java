@@ -77,9 +77,13 @@ class UpgradeTest {
         startClient("127.0.0.1:8080", OLD);
         startClient("127.0.0.1:8080", NEW);
 
-        assertFixed(
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("front end 127.0.0.1:8080"));
+        // The latest ping decides which front end is seen, so the attempts span several ping intervals.
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertFixed(
+                    "Expecting code to raise a throwable",
+                    () -> assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("front end 127.0.0.1:8080"));
+            cluster.simulation.runFor(Duration.ofMillis(300));
+        }
     }
 
     @Test
