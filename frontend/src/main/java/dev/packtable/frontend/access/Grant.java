@@ -1,5 +1,7 @@
 package dev.packtable.frontend.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GrantIssuance;
@@ -62,6 +64,8 @@ public record Grant(
         if (subject.isEmpty() || subject.length() > MAX_SUBJECT_LENGTH) {
             throw new InvalidRequestException("subject must have 1 to " + MAX_SUBJECT_LENGTH + " characters");
         }
+        // An unpaired surrogate becomes "?", since neither a limit's path nor a usage report can hold one.
+        subject = new String(subject.getBytes(UTF_8), UTF_8);
         if (scopes.size() > MAX_SCOPE_COUNT) {
             throw new InvalidRequestException("grants must have at most " + MAX_SCOPE_COUNT + " elements");
         }

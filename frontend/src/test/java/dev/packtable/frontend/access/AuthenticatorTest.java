@@ -60,6 +60,14 @@ final class AuthenticatorTest {
         assertRefused(encodeBasic(":"));
     }
 
+    @Test
+    void replacesUnpairedSurrogateInSubject() throws Exception {
+        String token = signToken("sub", "\"a\\ud83d\\ude00b\\ud83d\"");
+
+        assertThat(authenticator.authenticate("Bearer " + token).subject())
+                .isEqualTo("a" + Character.toString(0x1f600) + "b?");
+    }
+
     private void assertRefused(String authorization) {
         assertThatThrownBy(() -> authenticator.authenticate(authorization), authorization)
                 .hasMessage("the token is invalid or has expired");
