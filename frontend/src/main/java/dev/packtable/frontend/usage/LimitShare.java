@@ -12,25 +12,30 @@ final class LimitShare {
     /** The later requests of admitted commands may overdraw the bucket by this multiple of its size. */
     private static final int MAX_DEBT_MULTIPLE = 3;
 
-    /** Demand rises at once and decays by this factor per round, so a front end without requests soon gives up its share. */
+    /** Demand rises at once and decays by this factor per step, so a front end without requests soon gives up its share. */
     private static final double DEMAND_DECAY_FACTOR = 0.2;
 
     /** The cluster's peak demand decays slowly, so a client that pauses gets no fresh start. */
     private static final double PEAK_DECAY_FACTOR = 0.9;
 
-    private static final int MAX_IDLE_ROUND_COUNT = 16;
+    private static final int MAX_IDLE_STEP_COUNT = 16;
     private static final int MAX_REMEMBERED_REPORT_COUNT = 8;
+    private static final double ROUND_SECONDS = ClusterRateLimits.ROUND_INTERVAL.toMillis() / 1e3;
 
     private final Limit limit;
     private final long id;
     private final RandomGenerator random;
+
+    /** Under 1 for a limit of less than one request per round, whose demand decays per permitted request instead. */
+    private final double decayStepsPerRound;
+
     private final NavigableMap<Long, Double> reportedDemandsByVersion = new TreeMap<>();
     private double ratePerSecond;
     private double tokenCount;
     private long refillNanos;
     private long roundStartNanos;
     private int requestCount;
-    private int idleRoundCount = MAX_IDLE_ROUND_COUNT;
+    private double idleStepCount = MAX_IDLE_STEP_COUNT;
     private double demand;
     private double totalDemand;
     private double peakTotalDemand;
@@ -41,6 +46,7 @@ final class LimitShare {
         this.id = id;
         this.random = random;
         roundStartNanos = nowNanos;
+        decayStepsPerRound = Math.min(1, limit.requestsPerSecond() * ROUND_SECONDS);
     }
 
     Limit getLimit() {
@@ -55,7 +61,7 @@ final class LimitShare {
         if (limit.requestsPerSecond() == 0) {
             return false;
         }
-        if (requestCount++ == 0 && idleRoundCount == MAX_IDLE_ROUND_COUNT) {
+        if (requestCount++ == 0 && idleStepCount >= MAX_IDLE_STEP_COUNT) {
             startBucket(nowNanos);
         }
         refillBucket(nowNanos);
@@ -69,10 +75,10 @@ final class LimitShare {
     /** Returns the recent requests per second, refused ones included, but at most the limit. It is 0 after a long pause. */
     synchronized double endRound(long nowNanos) {
         double observedRate = requestCount / Math.max(0.1, (nowNanos - roundStartNanos) / 1e9);
-        idleRoundCount = requestCount > 0 ? 0 : Math.min(MAX_IDLE_ROUND_COUNT, idleRoundCount + 1);
-        demand = idleRoundCount == MAX_IDLE_ROUND_COUNT
+        idleStepCount = requestCount > 0 ? 0 : Math.min(MAX_IDLE_STEP_COUNT, idleStepCount + decayStepsPerRound);
+        demand = idleStepCount >= MAX_IDLE_STEP_COUNT
                 ? 0
-                : Math.min(limit.requestsPerSecond(), Math.max(observedRate, demand * DEMAND_DECAY_FACTOR));
+                : Math.min(limit.requestsPerSecond(), Math.max(observedRate, applyDecay(demand, DEMAND_DECAY_FACTOR)));
         requestCount = 0;
         roundStartNanos = nowNanos;
         return demand;
@@ -97,7 +103,7 @@ final class LimitShare {
             tokenCount = Math.min(tokenCount, random.nextDouble());
         }
         totalDemand = newTotalDemand;
-        peakTotalDemand = Math.max(totalDemand, peakTotalDemand * PEAK_DECAY_FACTOR);
+        peakTotalDemand = Math.max(totalDemand, applyDecay(peakTotalDemand, PEAK_DECAY_FACTOR));
         var included = reportedDemandsByVersion.floorEntry(version);
         if (included != null && totalDemand >= included.getValue()) {
             ratePerSecond = computeRate(included.getValue(), totalDemand);
@@ -126,6 +132,10 @@ final class LimitShare {
     private void refillBucket(long nowNanos) {
         tokenCount = Math.min(getBurst(), tokenCount + ratePerSecond * Math.max(0, nowNanos - refillNanos) / 1e9);
         refillNanos = nowNanos;
+    }
+
+    private double applyDecay(double value, double factorPerStep) {
+        return value * Math.pow(factorPerStep, decayStepsPerRound);
     }
 
     private double getBurst() {

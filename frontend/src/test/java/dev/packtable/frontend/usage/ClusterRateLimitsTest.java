@@ -65,6 +65,23 @@ final class ClusterRateLimitsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 0.005, 40", "3, 0.005, 40", "3, 0.02, 10", "30, 0.005, 40", "30, 0.02, 10"})
+    void limitOfAFewRequestsPerMinuteHoldsForASparseLoad(int frontEndCount, double limit, int periodSeconds) {
+        startWithLimit(frontEndCount, limit);
+        int requestCount = 300;
+        int admittedCount = 0;
+        for (int i = 0; i < requestCount; i++) {
+            for (int round = 0; round < 1_000 * periodSeconds / ROUND_MILLIS; round++) {
+                nowMillis += ROUND_MILLIS;
+                frontEnds.forEach(frontEnd -> runRound(frontEnd.limits()));
+            }
+            admittedCount += sendCommand(frontEnds.get(balancer.getAsInt()).limits()) ? 1 : 0;
+        }
+
+        assertThat((double) admittedCount / (requestCount * periodSeconds)).isBetween(limit / 2, limit * 2);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 100, 30", "3, 100, 30", "200, 100, 30", "200, 5000, 1500"})
     void admitsAllOfALoadWellBelowTheLimit(int frontEndCount, double limit, double offeredRate) {
         startWithLimit(frontEndCount, limit);
