@@ -101,7 +101,11 @@ final class ChaosRun {
             }
         }
         switch (options.scenario) {
-            case FAULTS, OPERATIONS, ATTACH -> injectFaults();
+            case FAULTS, OPERATIONS -> {
+                workload.startHeavyTenant();
+                injectFaults();
+            }
+            case ATTACH -> injectFaults();
             case TRANSPORTS -> {
                 workload.startStockGitClients(options.getClusterDirectory(seed).resolve("ssh-client-key"));
                 injectFaults();

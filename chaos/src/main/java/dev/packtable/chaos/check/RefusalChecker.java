@@ -24,7 +24,11 @@ final class RefusalChecker {
     /** An interval in which {@code frontendIds} had to serve every request. */
     private record ServingInterval(long startNanos, long endNanos, List<String> frontendIds, boolean spansFaults) {
         boolean contains(Operation operation) {
-            return operation.startNanos() > startNanos
+            return contains(operation, operation.startNanos());
+        }
+
+        boolean contains(Operation operation, long fromNanos) {
+            return fromNanos > startNanos
                     && operation.endNanos() < endNanos
                     && frontendIds.contains(operation.parseFrontendId());
         }
@@ -40,7 +44,10 @@ final class RefusalChecker {
 
     List<Violation> findViolations() {
         List<ServingInterval> intervals = listServingIntervals();
-        List<Violation> violations = new ArrayList<>();
+        List<Violation> violations = new ArrayList<>(LimitChecker.findViolations(
+                history,
+                (operation, fromNanos) ->
+                        intervals.stream().anyMatch(interval -> interval.contains(operation, fromNanos))));
         for (Operation operation : history) {
             if (!operation.isClientRequest()) {
                 continue;

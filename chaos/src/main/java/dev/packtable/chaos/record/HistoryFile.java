@@ -84,6 +84,7 @@ public final class HistoryFile implements Closeable {
         ObjectMapper mapper = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
         mapper.registerSubtypes(Request.class.getPermittedSubclasses());
         mapper.registerSubtypes(Request.OnRepository.class.getPermittedSubclasses());
+        mapper.registerSubtypes(Request.ChangeLimit.class.getPermittedSubclasses());
         return mapper;
     }
 }

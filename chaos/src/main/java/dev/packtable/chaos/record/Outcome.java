@@ -14,6 +14,8 @@ public enum Outcome {
     NON_FAST_FORWARD,
     /** A concurrent request or maintenance task invalidated the request, which changed nothing. */
     PREEMPTED,
+    /** A rate limit refused the request, which changed nothing. */
+    LIMITED,
     /** The request was not delivered, or the server stated that it changed nothing. */
     REFUSED,
     /** There was no complete answer, or the server did not know the result. The request may take effect at any time. */

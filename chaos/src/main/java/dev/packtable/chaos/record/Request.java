@@ -49,6 +49,15 @@ public sealed interface Request {
 
     record RunMaintenance(String repository, List<String> tasks) implements OnRepository {}
 
+    /** A change of a repository's rate limit. */
+    sealed interface ChangeLimit extends Request {
+        String repository();
+    }
+
+    record SetLimit(String repository, double requestsPerSecond) implements ChangeLimit {}
+
+    record LiftLimit(String repository) implements ChangeLimit {}
+
     /** A listing of all names that start with {@code prefix}, in one or more pages. */
     record ListRepositories(String prefix) implements Request {}
 

@@ -116,6 +116,14 @@ public final class Workload implements AutoCloseable {
                         feedConsumer.readPage(client, (int) Math.pow(FeedConsumer.MAX_PAGE_SIZE, random.nextDouble())));
     }
 
+    /** Adds the clients of one heavy tenant, whose repository an operator limits. */
+    public void startHeavyTenant() {
+        startClient(
+                clients,
+                MAX_THINK_TIME,
+                (client, random) -> new HeavyTenantRound(clients, random, this::awaitStop).runRound(client));
+    }
+
     /** Adds one client that takes snapshots. Nothing else may use {@code backups} until {@link #stopClients}. */
     public void startBackupClient(Backups backups) {
         startClient(clients, MAX_BACKUP_INTERVAL, (_, _) -> backups.createSnapshot());

@@ -17,7 +17,7 @@ final class WorkloadState {
 
     private static final int RECENT_COMMIT_COUNT = 500;
     private static final Pattern RECORDED_NAME =
-            Pattern.compile("(strict|force|bulk|access|(network|pull)-\\p{XDigit}{16})/.*");
+            Pattern.compile("(strict|force|bulk|access|tenant|(network|pull)-\\p{XDigit}{16})/.*");
 
     private final List<String> names = new ArrayList<>(PERMANENT_NAMES);
     private final List<GeneratedCommit> commits = new ArrayList<>();
