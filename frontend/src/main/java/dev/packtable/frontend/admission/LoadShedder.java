@@ -26,7 +26,7 @@ public final class LoadShedder {
     private static final Duration MAX_BURST = Duration.ofSeconds(10);
 
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
-    private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
 
     /** A command with no share of the CPU time is refused at this multiple of the target delay. */
     private static final int MAX_DELAY_MULTIPLE = 5;

@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class OverloadDetector {
     /** The queueing delay at which load shedding holds an overloaded front end. */
-    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-    static final long MIN_OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    static final long MIN_OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     static final int WINDOW_INTERVAL_COUNT = 6;
     static final int RECOVERY_INTERVAL_COUNT = 20;
 

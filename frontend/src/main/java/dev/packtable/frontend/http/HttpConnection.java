@@ -57,7 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
+    public void handlerAdded(ChannelHandlerContext context) {
         // Unlike with IdleStateHandler, a client cannot extend this timeout by sending its headers byte by byte.
         long timeoutNanos = Math.min(MAX_IDLE_TIME.toNanos(), clientTimeout.toNanos());
         Future<?> idleCheck = channel.eventLoop()

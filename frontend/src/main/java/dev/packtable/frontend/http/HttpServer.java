@@ -1,11 +1,14 @@
 package dev.packtable.frontend.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -15,9 +18,12 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -45,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
     private final LongPredicate admitsConnection;
     private final EventLoopGroup acceptor;
     private final EventLoopGroup eventLoops;
+    private final Map<EventExecutor, ConnectionQueue> connectionQueues = new HashMap<>();
     private final Channel listener;
     private volatile boolean isKeepAliveEnabled = true;
 
@@ -56,6 +63,9 @@ public final class HttpServer implements AutoCloseable {
         connectionPermits = new Semaphore(options.maxConnections());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 options.threadCount(), new DefaultThreadFactory("http"), NioIoHandler.newFactory());
+        // Unlike a submitted task, a scheduled one does not join the batch that the loop is running.
+        eventLoops.forEach(loop ->
+                connectionQueues.put(loop, new ConnectionQueue(task -> loop.schedule(task, 0, TimeUnit.NANOSECONDS))));
         // On a thread of its own, accepting keeps up with any load, so no queue forms in the kernel, where it has no
         // timeout.
         acceptor = new MultiThreadIoEventLoopGroup(
@@ -70,6 +80,7 @@ public final class HttpServer implements AutoCloseable {
                         context.fireChannelRead(connection);
                     }
                 })
+                .childOption(ChannelOption.AUTO_READ, false)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -115,12 +126,21 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
-        long acceptDelayNanos = System.nanoTime() - channel.attr(ACCEPT_NANOS).get();
-        if (!admitsConnection.test(acceptDelayNanos) || !connectionPermits.tryAcquire()) {
+        if (!(channel.remoteAddress() instanceof InetSocketAddress client) || !connectionPermits.tryAcquire()) {
             channel.close();
             return;
         }
         channel.closeFuture().addListener(_ -> connectionPermits.release());
+        requireNonNull(connectionQueues.get(channel.eventLoop()))
+                .addConnection(client.getAddress(), () -> tryStartConnection(channel));
+    }
+
+    private boolean tryStartConnection(Channel channel) {
+        long acceptDelayNanos = System.nanoTime() - channel.attr(ACCEPT_NANOS).get();
+        if (!channel.isOpen() || !admitsConnection.test(acceptDelayNanos)) {
+            channel.close();
+            return false;
+        }
         if (options.certificate() != null) {
             channel.pipeline().addLast(options.certificate().createHandler(channel.alloc()));
         }
@@ -134,5 +154,7 @@ public final class HttpServer implements AutoCloseable {
                         new HttpServerKeepAliveHandler(),
                         new HttpConnection(
                                 channel, router, options.clientTimeout(), () -> isKeepAliveEnabled, acceptDelayNanos));
+        channel.config().setAutoRead(true);
+        return true;
     }
 }

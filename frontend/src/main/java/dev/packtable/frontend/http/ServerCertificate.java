@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,12 +23,18 @@ import org.slf4j.LoggerFactory;
 public final class ServerCertificate {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCertificate.class);
 
+    /** The default provider gives each connection a finalizer, which costs the garbage collector more than the rest of it. */
+    private static final SslProvider PROVIDER = OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
+
     private record PemContent(ByteString chain, ByteString key) {}
 
     private final Path chainFile;
     private final Path keyFile;
     private volatile SslContext context;
     private @Nullable PemContent lastContent;
+
+    /** Released only at the next reload, since an event loop may be about to create a handler from it. */
+    private @Nullable SslContext replacedContext;
 
     public ServerCertificate(Path chainFile, Path keyFile) throws IOException {
         this.chainFile = chainFile;
@@ -41,7 +50,10 @@ public final class ServerCertificate {
         try {
             lastContent = readFiles();
             if (!lastContent.equals(previous)) {
-                context = createContext(lastContent);
+                SslContext loaded = createContext(lastContent);
+                ReferenceCountUtil.release(replacedContext);
+                replacedContext = context;
+                context = loaded;
                 LOG.info("reloaded the HTTPS certificate {}", chainFile);
             }
         } catch (IOException e) {
@@ -61,15 +73,18 @@ public final class ServerCertificate {
     }
 
     private SslContext createContext(PemContent content) throws IOException {
+        SslContext candidate = null;
         try {
-            SslContext candidate = SslContextBuilder.forServer(
+            candidate = SslContextBuilder.forServer(
                             content.chain().newInput(), content.key().newInput())
+                    .sslProvider(PROVIDER)
                     // The event loop would run a handshake's tasks itself, and then enter the handshake again.
                     .option(OpenSslContextOption.USE_TASKS, false)
                     .build();
             runHandshake(candidate);
             return candidate;
         } catch (IOException | IllegalArgumentException | DecoderException e) {
+            ReferenceCountUtil.release(candidate);
             throw new IOException(
                     chainFile + " and " + keyFile + " must be a PEM certificate chain and its PKCS #8 private key: "
                             + e.getMessage(),

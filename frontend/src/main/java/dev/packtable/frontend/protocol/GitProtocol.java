@@ -4,8 +4,10 @@ import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
+import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.store.RepositoryName;
 
 /** Starts Git sessions, and holds what they share. Thread-safe. */
 public final class GitProtocol {
@@ -29,11 +31,12 @@ public final class GitProtocol {
     }
 
     public GitSession openSession(ActiveRequest request, GitCall call, GitStreams streams) {
-        String name = call.repositoryName().value();
-        request.getUsage().setRepository(name);
         Grant grant = call.authorize();
-        return new GitSession(
-                this, request, call, grant, streams, admission.createPermit(request, grant.subject(), name));
+        return new GitSession(this, request, call, grant, streams, createPermit(request, grant, call.repositoryName()));
+    }
+
+    public AdmissionPermit createPermit(ActiveRequest request, Grant grant, RepositoryName name) {
+        return admission.createPermit(request, grant.subject(), name.value());
     }
 
     Heartbeats getHeartbeats() {

@@ -35,7 +35,6 @@ public final class CpuLimiter {
     /** A waiter gets a permit beyond the limit if a holder's share of the CPU time exceeds its own by this much. */
     private static final double MIN_SHARE_GAP = 0.3;
 
-    /** The kernel lets a thread finish a slice of milliseconds before one that wakes, and a poll wakes ten threads. */
     private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private static final double DECREASE_FACTOR = 0.8;
@@ -178,7 +177,6 @@ public final class CpuLimiter {
         }
 
         @Override
-        @SuppressWarnings("ThreadPriorityCheck") // only latency depends on the yield
         public void renewIfExpired() {
             long nowNanos = nanoClock.getAsLong();
             if (isGranted && usedSliceNanos + nowNanos - grantNanos >= SLICE_NANOS) {
@@ -186,9 +184,7 @@ public final class CpuLimiter {
                 acquire();
             } else if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
                 yieldNanos = nowNanos;
-                if (usage.isSubjectDominant()) {
-                    Thread.yield();
-                }
+                usage.yieldIfDominant();
             }
         }
 

@@ -107,6 +107,7 @@ final class RequestExecutor implements RequestThreads {
                     }
                     continuation.run();
                     meter.chargeTo(usage);
+                    usage.yieldIfDominant();
                 },
                 nowNanos,
                 computeDeadlineNanos(nowNanos, ageNanos, usage.getCpuNanos(), usage.getCpuShare()));

@@ -62,9 +62,16 @@ public final class RequestUsage {
         account = null;
     }
 
-    boolean isSubjectDominant() {
+    /**
+     * Offers the calling platform thread's core to other threads, if the subject crowds out another. The kernel would let
+     * it finish a slice of milliseconds before a thread that wakes, and a poll wakes ten.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // only latency depends on the yield
+    void yieldIfDominant() {
         CpuShares.Account current = account;
-        return current != null && current.isSubjectDominant();
+        if (current != null && current.isSubjectDominant()) {
+            Thread.yield();
+        }
     }
 
     void addCpuNanos(long nanos) {

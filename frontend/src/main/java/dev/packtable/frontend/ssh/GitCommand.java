@@ -2,6 +2,8 @@ package dev.packtable.frontend.ssh;
 
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.admission.AdmissionPermit;
+import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.protocol.GitCall;
 import dev.packtable.frontend.protocol.GitService;
 import dev.packtable.frontend.protocol.GitSession;
@@ -47,7 +49,8 @@ record GitCommand(
     private void serveOrRefuse(SshChannel channel, ActiveRequest request, @Nullable String protocolParameters)
             throws IOException {
         GitStreams streams = channel.createStreams();
-        try (GitSession session = services.protocol().openSession(request, parseCall(protocolParameters), streams)) {
+        try (GitSession session =
+                services.protocol().openSession(request, parseCall(request, protocolParameters), streams)) {
             try {
                 session.writeAdvertisement();
                 streams.output().flush();
@@ -69,22 +72,33 @@ record GitCommand(
         try {
             RepositoryName name = new RepositoryName(call.group(1));
             Permission permission = call.group(2).equals("upload") ? Permission.WRITE : Permission.READ;
-            Json.writeLine(
-                    output, services.lfs().authorize(createGrantReader(name).get(), name, permission));
+            Grant grant = createGrantReader(request, name).get();
+            try (AdmissionPermit permit = services.protocol().createPermit(request, grant, name)) {
+                permit.admitNewCommand(Workload.SMALL);
+                Json.writeLine(output, services.lfs().authorize(grant, name, permission));
+            }
             output.flush();
         } catch (RuntimeException e) {
             channel.writeErrorOutput("packtable: " + request.recordFailure(e).detail() + "\n");
         }
     }
 
-    private Supplier<Grant> createGrantReader(RepositoryName name) {
-        return services.authorizer().createGrantReader(keyId, grantReader, name);
+    private Supplier<Grant> createGrantReader(ActiveRequest request, RepositoryName name) {
+        request.getUsage().setRepository(name.value());
+        Supplier<Grant> reader = services.authorizer().createGrantReader(keyId, grantReader, name);
+        return () -> {
+            Grant grant = reader.get();
+            request.getUsage().setSubject(grant.subject());
+            return grant;
+        };
     }
 
-    private GitCall parseCall(@Nullable String protocolParameters) {
+    private GitCall parseCall(ActiveRequest request, @Nullable String protocolParameters) {
         Matcher match = SYNTAX.matcher(commandLine);
         if (!match.matches()) {
-            grantReader.get().requireAuthenticated();
+            Grant grant = grantReader.get();
+            request.getUsage().setSubject(grant.subject());
+            grant.requireAuthenticated();
             throw new InvalidRequestException(
                     "the key is accepted, but this server runs only git-upload-pack and git-receive-pack");
         }
@@ -92,7 +106,7 @@ record GitCommand(
         return new GitCall(
                 GitService.fromProgramName("git-" + match.group(1)),
                 name,
-                createGrantReader(name),
+                createGrantReader(request, name),
                 protocolParameters,
                 false);
     }

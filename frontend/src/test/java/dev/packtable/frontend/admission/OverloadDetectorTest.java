@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class OverloadDetectorTest {
-    private static final String OVERLOAD = "0:20 60:120 120:220 180:320 240:420";
+    private static final String OVERLOAD = "0:20 70:120 140:220 210:320 280:420";
 
     private final OverloadDetector detector = new OverloadDetector();
 
@@ -30,7 +30,7 @@ final class OverloadDetectorTest {
     void staysOverloadedWhileSheddingHoldsTheTargetDelay() {
         runIntervals(OVERLOAD);
         runIntervals(
-                "50:100 10:80 ".repeat(50) + "50:100" + " 10:20".repeat(OverloadDetector.RECOVERY_INTERVAL_COUNT - 1));
+                "70:100 10:80 ".repeat(50) + "70:100" + " 10:20".repeat(OverloadDetector.RECOVERY_INTERVAL_COUNT - 1));
         assertThat(detector.isOverloaded()).isTrue();
 
         runIntervals("10:20");
