@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Refuses work while the front end is overloaded. Thread-safe. See journal/load-shedding.md.
@@ -31,6 +32,10 @@ public final class LoadShedder {
     /** A command with no share of the CPU time is refused at this multiple of the target delay. */
     private static final int MAX_DELAY_MULTIPLE = 5;
 
+    /** A JVM that is still loading and compiling its code soon catches up by itself, so its first arrivals only queue. */
+    static final int COLD_ARRIVAL_COUNT = 4_000;
+
+    private final LongAdder arrivalCount = new LongAdder();
     private final OverloadDetector detector = new OverloadDetector();
     private final Map<Workload, FairQueue<AdmissionPermit>> queues;
     private final Counter commandRefusals;
@@ -49,6 +54,7 @@ public final class LoadShedder {
 
     /** Returns whether to serve a new connection that has waited {@code delayNanos} for its event loop. */
     public boolean admitConnection(long delayNanos) {
+        arrivalCount.increment();
         detector.recordDelay(delayNanos);
         boolean isAdmitted = delayNanos < MAX_ACCEPT_DELAY_NANOS || !detector.isOverloaded();
         if (!isAdmitted) {
@@ -60,6 +66,7 @@ public final class LoadShedder {
     /** Throws if a command that starts with {@code request}, and needs a slot of {@code workload}, would wait too long. */
     void checkNewCommand(ActiveRequest request, ShareKey key, Workload workload) {
         long delayNanos = request.getStartDelayNanos();
+        arrivalCount.increment();
         detector.recordDelay(delayNanos);
         if (!detector.isOverloaded()) {
             return;
@@ -87,7 +94,7 @@ public final class LoadShedder {
     /** Updates the overload state, and shortens the queues of the requests that a client repeats. */
     void shedQueuedRequests(int backlog) {
         detector.recordDelay(RequestScheduler.getQueueDelayNanos());
-        detector.endInterval(backlog);
+        detector.endInterval(arrivalCount.sum() < COLD_ARRIVAL_COUNT ? 0 : backlog);
         Duration maxBurst = detector.isOverloaded() ? Duration.ZERO : MAX_BURST;
         SHORT_WORKLOADS.forEach(workload -> getQueue(workload).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT));
         getQueue(Workload.BROWSE).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);

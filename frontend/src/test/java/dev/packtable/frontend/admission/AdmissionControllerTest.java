@@ -57,13 +57,11 @@ final class AdmissionControllerTest {
     @Test
     void refusesLateCommandsOnlyWhileOverloaded() {
         long lateNanos = TimeUnit.SECONDS.toNanos(1);
-        assertThat(admitCommand(lateNanos)).succeedsWithin(TIMEOUT);
+        growBacklog(1, lateNanos);
+        assertThat(admitCommand(lateNanos)).as("a command to a cold front end").succeedsWithin(TIMEOUT);
         assertThat(admission.getShedder().admitConnection(lateNanos)).isTrue();
 
-        for (int i = 1; i <= OverloadDetector.WINDOW_INTERVAL_COUNT; i++) {
-            admission.getShedder().admitConnection(lateNanos);
-            admission.runControlLoop(100 * i);
-        }
+        growBacklog(LoadShedder.COLD_ARRIVAL_COUNT, lateNanos);
 
         assertThat(admitCommand(lateNanos))
                 .failsWithin(TIMEOUT)
@@ -75,6 +73,15 @@ final class AdmissionControllerTest {
                 .succeedsWithin(TIMEOUT);
         assertThat(admission.getShedder().admitConnection(lateNanos)).isFalse();
         assertThat(admission.getShedder().admitConnection(0)).isTrue();
+    }
+
+    private void growBacklog(int connectionsPerInterval, long delayNanos) {
+        for (int i = 1; i <= OverloadDetector.WINDOW_INTERVAL_COUNT; i++) {
+            for (int count = 0; count < connectionsPerInterval; count++) {
+                admission.getShedder().admitConnection(delayNanos);
+            }
+            admission.runControlLoop(100 * i);
+        }
     }
 
     private CompletableFuture<Void> admitCommand(long priorDelayNanos) {
