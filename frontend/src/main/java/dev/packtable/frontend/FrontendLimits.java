@@ -27,7 +27,7 @@ public record FrontendLimits(
         long heapBytes = layout.heapBytes();
         int coreCount = Runtime.getRuntime().availableProcessors();
         return new FrontendLimits(
-                Math.clamp(heapBytes / (128 << 20), 1, coreCount),
+                Math.clamp(heapBytes / (256 << 20), 1, Math.ceilDiv(coreCount, 2)),
                 Math.clamp(heapBytes / (64 << 10), 1_024, 65_536),
                 Duration.ofMinutes(10),
                 layout.getAdvertisementCacheBytes(),

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -27,7 +28,7 @@ public final class LoadShedder {
     private static final Duration MAX_BURST = Duration.ofSeconds(10);
 
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
-    private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
+    private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
     /** A command with no share of the CPU time is refused at this multiple of the target delay. */
     private static final int MAX_DELAY_MULTIPLE = 5;
@@ -35,6 +36,10 @@ public final class LoadShedder {
     /** A JVM that is still loading and compiling its code soon catches up by itself, so its first arrivals only queue. */
     static final int COLD_ARRIVAL_COUNT = 4_000;
 
+    /** If refusing alone takes all CPU time, the delay never falls. Some commands must still be served then. */
+    private static final int LATE_COMMANDS_PER_ADMISSION = 16;
+
+    private final AtomicLong lateCommandCount = new AtomicLong();
     private final LongAdder arrivalCount = new LongAdder();
     private final OverloadDetector detector = new OverloadDetector();
     private final Map<Workload, FairQueue<AdmissionPermit>> queues;
@@ -79,6 +84,11 @@ public final class LoadShedder {
         }
         if (delayNanos > OverloadDetector.TARGET_DELAY_NANOS * (1 + (MAX_DELAY_MULTIPLE - 1) * (1 - share))) {
             detector.recordDelay(delayNanos);
+            if (lateCommandCount.incrementAndGet() % LATE_COMMANDS_PER_ADMISSION == 0
+                    && !request.getUsage().isSubjectDominant()) {
+                return;
+            }
+            request.getUsage().chargeRefusal();
             commandRefusals.increment();
             throw new UnavailableException(
                     "the server is overloaded (requests are queued for " + delayNanos / 1_000_000 + " ms)");

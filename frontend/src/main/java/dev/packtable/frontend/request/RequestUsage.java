@@ -57,6 +57,20 @@ public final class RequestUsage {
         return current == null ? 0 : current.getShare();
     }
 
+    /** Returns whether the subject has used most of the recent CPU time while another subject was active. */
+    public boolean isSubjectDominant() {
+        CpuShares.Account current = account;
+        return current != null && current.isSubjectDominant();
+    }
+
+    /** Counts the connection of a refused request in the shares, so that a subject that is refused in bulk does not look light. */
+    public void chargeRefusal() {
+        CpuShares.Account current = account;
+        if (current != null) {
+            current.addCpuNanos(Usage.OVERHEAD_NANOS_PER_REQUEST);
+        }
+    }
+
     /** Call it when the request ends. A virtual thread that outlives it, such as a poller of the JDK, then counts for nobody. */
     void clearAccount() {
         account = null;
@@ -68,8 +82,7 @@ public final class RequestUsage {
      */
     @SuppressWarnings("ThreadPriorityCheck") // only latency depends on the yield
     void yieldIfDominant() {
-        CpuShares.Account current = account;
-        if (current != null && current.isSubjectDominant()) {
+        if (isSubjectDominant()) {
             Thread.yield();
         }
     }

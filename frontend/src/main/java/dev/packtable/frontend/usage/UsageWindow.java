@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -19,15 +18,12 @@ final class UsageWindow {
     static final int INTERVAL_COUNT = 30;
     static final int KEYS_PER_INTERVAL = 256;
 
-    /** The connection and the parsing of a request, which its CPU time omits. It ranks a flood of refused requests. */
-    private static final long OVERHEAD_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(200);
-
     private final Deque<Map<String, Usage>> endedIntervals = new ArrayDeque<>();
     private Map<String, Usage> currentInterval = new HashMap<>();
 
     static Map<String, Usage> selectHeaviest(Map<String, Usage> usages, int maxCount) {
-        Comparator<Usage> byCost =
-                Comparator.comparingLong(usage -> usage.cpuNanos() + usage.requestCount() * OVERHEAD_NANOS_PER_REQUEST);
+        Comparator<Usage> byCost = Comparator.comparingLong(
+                usage -> usage.cpuNanos() + usage.requestCount() * Usage.OVERHEAD_NANOS_PER_REQUEST);
         return usages.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(byCost.reversed()))
                 .limit(maxCount)

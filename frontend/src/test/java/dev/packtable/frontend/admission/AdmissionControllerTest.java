@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,12 @@ final class AdmissionControllerTest {
                 .succeedsWithin(TIMEOUT);
         assertThat(admission.getShedder().admitConnection(lateNanos)).isFalse();
         assertThat(admission.getShedder().admitConnection(0)).isTrue();
+        assertThat(IntStream.range(0, 32)
+                        .filter(_ -> admitCommand(lateNanos)
+                                .handle((_, failure) -> failure == null)
+                                .join()))
+                .as("late commands that are served anyway")
+                .hasSize(2);
     }
 
     private void growBacklog(int connectionsPerInterval, long delayNanos) {
