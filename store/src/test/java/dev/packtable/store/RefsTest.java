@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,34 @@ class RefsTest {
         assertThat(fixture.store.open(UPSTREAM).listRefs("refs/tags/v99", "refs/tags/v997"))
                 .extracting(Ref::name)
                 .containsExactly("refs/tags/v998", "refs/tags/v999");
+    }
+
+    @Test
+    void forksShareTheOverlayOfTheirParentAsOneLayer() throws IOException {
+        for (int i = 0; i < 29; i++) {
+            fixture.push(UPSTREAM, "refs/heads/b" + i, base);
+        }
+        fixture.store.fork(UPSTREAM, FORK);
+        ObjectId tip = fixture.history.createCommit(Map.of("b", "b"), base);
+        fixture.push(UPSTREAM, MAIN, tip);
+        int chunkCount = fixture.chunks.getValues().size();
+        RepositoryName secondFork = new RepositoryName("test/second-fork");
+
+        fixture.store.fork(UPSTREAM, secondFork);
+
+        assertThat(fixture.chunks.getValues()).hasSize(chunkCount);
+        List<RepositoryState> states = Stream.of(UPSTREAM, FORK, secondFork)
+                .flatMap(name -> RepositoryState.read(fixture.createServices(), fixture.getMemberId(name)).stream())
+                .toList();
+        assertThat(states).extracting(RepositoryState::getOverlaySize).containsExactly(1, 0, 1);
+        assertThat(states.stream()
+                        .map(state -> state.getRecord().getSharedRefs())
+                        .distinct())
+                .hasSize(1);
+        assertThat(fixture.store.open(FORK).findRef(MAIN).map(Ref::id)).contains(base);
+        assertThat(fixture.store.open(secondFork).listRefs("", ""))
+                .hasSize(30)
+                .containsExactlyElementsOf(fixture.store.open(UPSTREAM).listRefs("", ""));
     }
 
     @ParameterizedTest

@@ -68,7 +68,7 @@ public final class Maintenance {
         this.nameHistoryExpirer = nameHistoryExpirer;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
-        overlayMerger = new OverlayMerger(services, tasks);
+        overlayMerger = new OverlayMerger(services, tasks, options.isMaintenanceAutomatic());
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
         completedSweeps = runtime.getMetrics().counter("packtable.maintenance.sweeps");
         compactor = new Compactor(
@@ -100,9 +100,7 @@ public final class Maintenance {
     public void onPush(RepositoryState state, boolean hasDroppedHistory) {
         scheduleCompaction(state.getLoader());
         MemberId id = state.getId();
-        if (options.isMaintenanceAutomatic()) {
-            overlayMerger.onPush(state, hasDroppedHistory);
-        }
+        overlayMerger.onPush(state, hasDroppedHistory);
         if (runtime.getRandom().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0) {
             scheduleAutomatic(
                     "archive ref log",
@@ -114,6 +112,11 @@ public final class Maintenance {
         if (hasDroppedHistory) {
             scheduleGarbageCollection(id.pool());
         }
+    }
+
+    /** Lets forks share the refs of {@code parent} instead of copying them. Returns whether {@code parent} may be out of date now. */
+    public boolean prepareFork(RepositoryState parent) {
+        return overlayMerger.mergeBeforeFork(parent);
     }
 
     /** Schedules one GC for all the deletions of a grace period. */

@@ -179,6 +179,10 @@ public final class TableRepositoryStore implements RepositoryStore {
             }
             RepositoryState parent = names.getState(parentName);
             parentCheck.accept(toRepository(parent));
+            if (!transaction.isRetry() && maintenance.prepareFork(parent)) {
+                parent = names.getState(parentName);
+                parentCheck.accept(toRepository(parent));
+            }
 
             RepositorySettings settings = change.apply(new RepositorySettings(
                     name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));

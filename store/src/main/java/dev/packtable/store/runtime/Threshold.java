@@ -42,6 +42,8 @@ public enum Threshold {
     DELTA_BASE_COUNT(16_384),
     /** More refs, in one push or in a repository's overlay, are stored as a layer. */
     OVERLAY_REF_COUNT(32),
+    /** A fork first merges a larger overlay of branches and tags, so that it and later forks share those instead of copying them. */
+    COPIED_REF_COUNT(4),
     /** A merge of the overlay absorbs no layer of more rows. Those are merged beside it. */
     SMALL_LAYER_ROW_COUNT(8192),
     /** A ref snapshot of more rows has reference counts, so that a deletion need not walk all refs. */
