@@ -58,6 +58,19 @@ class RefLogTest {
         assertThat(reservations).hasSize(3).allMatch(byteCount -> byteCount / LARGE_UPDATE_COUNT < 100);
     }
 
+    @Test
+    void archiveCommitsAlthoughTheRefSnapshotChangedMeanwhile() throws IOException {
+        RefLog logBeforeLayer = readLog();
+        pushManyTags("a");
+        List<RefLogEntry> expected = listEntries(0);
+        assertThat(readLog().listStoredValues()).hasSize(1);
+
+        logBeforeLayer.archiveCells(fixture.createServices());
+
+        assertThat(readLog().listStoredValues()).hasSize(2);
+        assertThat(listEntries(0)).isEqualTo(expected);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void clearingFencesARunningArchiveAndKeepsCursorsValid(boolean isArchived) throws IOException {

@@ -112,7 +112,7 @@ public final class RefLog {
         return write;
     }
 
-    /** Starts the write that empties the log. Rewriting the record fences a concurrent {@link #archiveCells} or detach. */
+    /** Starts the write that empties the log. Rewriting the record fences a concurrent detach, or an archive of release 0.3.0. */
     public static PoolWrite startClearing(RepositoryState state) {
         long member = state.getId().member();
         return requireUnchanged(state.startWrite(), state)
@@ -173,7 +173,10 @@ public final class RefLog {
         ByteString key = PoolCell.REF_LOG_ARCHIVE.getKey(member);
         RefLogArchive newArchive =
                 appendRecentPages(services, state.getLoader().getSnapshot(), new ArrayList<>(archive.getPagesList()));
-        state.startWrite()
+        // Each merge of the overlay rewrites the repository's record, so a busy one's is never unchanged for this long.
+        // Whatever clears the log or removes the repository deletes the cells too.
+        state.startPoolWrite()
+                .require(Condition.requireUnchanged(recentCells.getLast().cell()))
                 .require(new Condition.VersionEquals(key, archiveVersion))
                 .put(key, newArchive.toByteString())
                 .add(new Mutation.Delete(PoolCell.REF_LOG.getRange(member), readVersion))

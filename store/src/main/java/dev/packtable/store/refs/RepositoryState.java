@@ -391,7 +391,12 @@ public final class RepositoryState {
 
     /** Starts a write that applies only if the control cell and this record are unchanged, and no recovery has intervened. */
     public PoolWrite startWrite() {
-        PoolWrite write = new PoolWrite(services, loader.getSnapshot()).require(Condition.requireUnchanged(cell));
+        return startPoolWrite().require(Condition.requireUnchanged(cell));
+    }
+
+    /** Like {@link #startWrite}, but this record may have changed. */
+    PoolWrite startPoolWrite() {
+        PoolWrite write = new PoolWrite(services, loader.getSnapshot());
         return services.metadata().isEnabled(ClusterVersion.V3)
                 ? write.require(
                         new Condition.SameGeneration(loader.getManifest().getVersion()))
