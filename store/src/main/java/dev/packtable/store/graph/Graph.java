@@ -52,7 +52,8 @@ public final class Graph {
         this.unpublishedNodes = unpublishedNodes;
     }
 
-    static RoaringBitmap getSpan(GraphNode node) {
+    /** Returns a part of what {@code node} reaches: unless it is omitted, all that the first of its skip chain does not. */
+    public static RoaringBitmap getSpan(GraphNode node) {
         return Codecs.decodeBitmap(node.getSpan().isEmpty() ? node.getIntroduced() : node.getSpan());
     }
 

@@ -73,7 +73,7 @@ final class MergingCursor {
     }
 
     private boolean tryAdvance(LayerCursor cursor) {
-        return cursor.rows.tryMoveToNext() && cursor.rows.hasPrefix(prefix);
+        return cursor.rows.tryMoveToNext() && (prefix.length == 0 || cursor.rows.hasPrefix(prefix));
     }
 
     /** Moves the first cursor to its index. Of two cursors at the same name, the older one skips its row and moves on. */

@@ -199,7 +199,8 @@ final class RefLayer {
     final class Cursor implements RawRef {
         private final PagedValue.Reader table = content.createReader();
         private final PagedValue.Reader records = content.createReader();
-        private int currentRow;
+        private int currentRow = -1;
+        private int endOffset;
         private byte[] array = {};
         private int nameOffset;
         private int nameLength;
@@ -222,10 +223,11 @@ final class RefLayer {
             if (row >= rowCount) {
                 return false;
             }
-            int start = getInt(row, OFFSET_COLUMN);
+            int start = row == currentRow + 1 ? endOffset : getInt(row, OFFSET_COLUMN);
             currentRow = row;
             nameLength = getInt(row, NAME_LENGTH_COLUMN);
-            rowLength = (row + 1 == rowCount ? tableOffset : getInt(row + 1, OFFSET_COLUMN)) - start;
+            endOffset = row + 1 == rowCount ? tableOffset : getInt(row + 1, OFFSET_COLUMN);
+            rowLength = endOffset - start;
             nameOffset = records.load(start, rowLength);
             array = records.getArray();
             return true;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -55,8 +56,17 @@ record RefNamespace(StoreServices services, ObjectLoader loader, RefSnapshot sna
      * reference counts.
      */
     RoaringBitmap computeReachable(Graph graph) {
+        List<Replacement> replacements = listReplacements();
+        if (snapshot.hasReachable() && Replacement.areFastForwards(graph, replacements)) {
+            // The walk ends where it meets the snapshot's history.
+            RoaringBitmap extended =
+                    ReferenceCounts.readReachable(loader, snapshot).clone();
+            graph.addReachable(extended, listNewTargets().toList());
+            return extended;
+        }
         RoaringBitmap reachable = graph.computeReachable(listNewTargets().toList());
-        List<NumberedObject> droppedTargets = listReplacedTargets().stream()
+        List<NumberedObject> droppedTargets = replacements.stream()
+                .map(Replacement::oldTarget)
                 .filter(target -> !reachable.contains(target.number()))
                 .toList();
         if (droppedTargets.isEmpty()) {
@@ -123,7 +133,8 @@ record RefNamespace(StoreServices services, ObjectLoader loader, RefSnapshot sna
         if (!snapshot.hasCountBits()) {
             return Optional.empty();
         }
-        List<NumberedObject> replacedTargets = listReplacedTargets();
+        List<NumberedObject> replacedTargets =
+                listReplacements().stream().map(Replacement::oldTarget).toList();
         return readCounts(replacedTargets).map(counts -> {
             ReferenceCounter.addRefs(graph, counts, listNewTargets());
             ReferenceCounter.removeRefs(graph, counts, replacedTargets.stream());
@@ -158,8 +169,8 @@ record RefNamespace(StoreServices services, ObjectLoader loader, RefSnapshot sna
         return changes.stream().filter(entry -> !entry.isDeletion()).map(RefEntry::getTarget);
     }
 
-    /** Returns the snapshot's targets of the changed refs. Those of the overlay are cached, since each push needs them again. */
-    private List<NumberedObject> listReplacedTargets() {
+    /** Returns the changes of refs that the snapshot has. Old targets of the overlay are cached, since each push needs them again. */
+    private List<Replacement> listReplacements() {
         if (snapshot.getLayersCount() == 0 || changes.isEmpty()) {
             return List.of();
         }
@@ -167,10 +178,13 @@ record RefNamespace(StoreServices services, ObjectLoader loader, RefSnapshot sna
                 .map(change ->
                         new TargetKey(snapshot.getLayers(0).getWriteId(), snapshot.getLayersCount(), change.name()))
                 .toList();
-        return (keys.size() > MAX_CACHED_TARGET_COUNT
-                        ? findTargets(keys)
-                        : loader.computeAllIfAbsent(keys, this::findTargets))
-                .stream().flatMap(Optional::stream).toList();
+        List<Optional<NumberedObject>> oldTargets = keys.size() > MAX_CACHED_TARGET_COUNT
+                ? findTargets(keys)
+                : loader.computeAllIfAbsent(keys, this::findTargets);
+        return IntStream.range(0, changes.size())
+                .boxed()
+                .flatMap(i -> oldTargets.get(i).map(oldTarget -> new Replacement(oldTarget, changes.get(i))).stream())
+                .toList();
     }
 
     private List<Optional<NumberedObject>> findTargets(List<TargetKey> keys) {

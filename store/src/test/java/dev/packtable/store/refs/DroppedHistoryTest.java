@@ -20,11 +20,14 @@ import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,28 @@ class DroppedHistoryTest {
 
         assertThat(countedBytes).isLessThan(walkedBytes / 5);
         assertReachableIsExact(UPSTREAM, history.listReachable(tips));
+    }
+
+    @Test
+    void onlyAncestorsAreTakenForFastForwards() throws IOException {
+        List<ObjectId> line = new ArrayList<>(List.of(base));
+        while (line.size() < 20) {
+            line.add(history.createCommit(Map.of("a", "version " + line.size()), line.getLast()));
+        }
+        ObjectId sibling = history.createCommit(Map.of("b", "b"), line.get(9));
+        fixture.push(UPSTREAM, "refs/heads/sibling", sibling);
+        fixture.push(UPSTREAM, MAIN, line.getLast());
+        RepositoryState state = readState(UPSTREAM);
+        Map<ObjectId, NumberedObject> numbers = new HashMap<>(state.findReachable(line));
+        numbers.putAll(state.findReachable(List.of(sibling)));
+
+        for (ObjectId newId : numbers.keySet()) {
+            RefEntry change = new RefEntry(MAIN, RefEntry.createRecord(newId, numbers.get(newId), state.getLoader()));
+            Set<ObjectId> ancestors = history.listReachable(List.of(newId));
+            numbers.forEach((oldId, oldTarget) -> assertThat(Replacement.areFastForwards(
+                            new Graph(state.getLoader()), List.of(new Replacement(oldTarget, change))))
+                    .isEqualTo(ancestors.contains(oldId)));
+        }
     }
 
     @Test
