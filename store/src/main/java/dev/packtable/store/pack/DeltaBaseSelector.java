@@ -65,7 +65,8 @@ final class DeltaBaseSelector {
         this.output = output;
         this.encoder = encoder;
         loader = plan.getLoader();
-        capacity = runtime.getThreshold(Threshold.DELTA_BASE_COUNT);
+        capacity = (int) Math.min(
+                plan.getWorkingBytes() / SimilaritySketch.HEAP_BYTES, runtime.getThreshold(Threshold.DELTA_BASE_COUNT));
         index = new DeltaBaseIndex(capacity);
     }
 

@@ -82,7 +82,7 @@ final class EntryReencoder {
         if (numbers.isEmpty()) {
             return;
         }
-        ObjectEncoder encoder = new ObjectEncoder(services, loader);
+        ObjectEncoder encoder = new ObjectEncoder(services, plan);
         DeltaBaseSelector selector = new DeltaBaseSelector(services.runtime(), plan, output, encoder);
         for (int start = 0; start < numbers.size(); start += GROUP_SIZE) {
             int end = Math.min(numbers.size(), start + GROUP_SIZE);

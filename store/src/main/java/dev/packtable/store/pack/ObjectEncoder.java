@@ -36,10 +36,13 @@ final class ObjectEncoder {
     private final StoreServices services;
     private final ObjectLoader loader;
     private final ContentReader reader;
+    private final long maxBatchBytes;
 
-    ObjectEncoder(StoreServices services, ObjectLoader loader) {
+    ObjectEncoder(StoreServices services, PackPlan plan) {
         this.services = services;
-        this.loader = loader;
+        loader = plan.getLoader();
+        maxBatchBytes =
+                Math.min(plan.getWorkingBytes(), services.runtime().getThreshold(Threshold.REENCODED_BATCH_BYTES));
         reader = loader.createReader();
     }
 
@@ -50,7 +53,7 @@ final class ObjectEncoder {
         long batchBytes = 0;
         for (int i = 0; i < items.size(); i++) {
             batchBytes += getBytes.applyAsLong(items.get(i));
-            if (services.runtime().exceeds(Threshold.REENCODED_BATCH_BYTES, batchBytes) || i == items.size() - 1) {
+            if (batchBytes > maxBatchBytes || i == items.size() - 1) {
                 batches.add(items.subList(start, i + 1));
                 start = i + 1;
                 batchBytes = 0;

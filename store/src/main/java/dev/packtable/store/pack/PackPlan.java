@@ -32,6 +32,7 @@ final class PackPlan {
     /** Source code takes a fifth more bytes at level 1 than at git's level 6, and a twentieth more at this one. */
     private static final int COMPRESSION_LEVEL = 4;
 
+    private static final int MIN_WORKING_BYTES = 256 << 10;
     private static final int MIN_BYTES_FOR_NEW_DELTA = 2 << 10;
     private static final int PACK_BYTES_PER_NEW_DELTA_BYTE = 1024;
     private static final int PACK_BYTES_PER_IMPROVABLE_WHOLE_BYTE = 16_384;
@@ -114,6 +115,11 @@ final class PackPlan {
 
     long getEstimatedBytes() {
         return estimatedBytes;
+    }
+
+    /** Bounds what re-encoding holds at once. Admission control goes by the estimated size, and admits many small packs. */
+    long getWorkingBytes() {
+        return Math.max(MIN_WORKING_BYTES, estimatedBytes);
     }
 
     ReadStrategy getReadStrategy() {

@@ -36,9 +36,9 @@ public enum Threshold {
     UNSHARED_TRAILER_PACK_BYTES(8 << 20),
     /** A response of more objects keeps the offsets of only its delta bases, which costs an intersection of bitmaps. */
     UNFILTERED_OFFSET_COUNT(1000),
-    /** A response re-encodes objects in batches of about this size. */
+    /** A response re-encodes objects in batches of up to about this size. */
     REENCODED_BATCH_BYTES(4 << 20),
-    /** A response searches this many of the latest bases for each new delta. */
+    /** A response searches up to this many of the latest bases for each new delta. */
     DELTA_BASE_COUNT(16_384),
     /** More refs, in one push or in a repository's overlay, are stored as a layer. */
     OVERLAY_REF_COUNT(32),
