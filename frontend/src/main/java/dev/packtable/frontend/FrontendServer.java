@@ -37,9 +37,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running front end. Thread-safe. */
 public final class FrontendServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FrontendServer.class);
     private static final Duration HEARTBEAT_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -185,7 +188,15 @@ public final class FrontendServer implements AutoCloseable {
     }
 
     private void scheduleTask(Runnable task, Duration interval) {
-        var _ = timer.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        // The executor would silently stop repeating a task that throws.
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                LOG.error("a periodic task of the front end failed", e);
+            }
+        };
+        var _ = timer.scheduleWithFixedDelay(guardedTask, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static void waitUntil(BooleanSupplier condition, long deadlineNanos) {

@@ -55,11 +55,12 @@ public final class RequestScheduler {
 
     private static volatile long delayEndNanos = System.nanoTime();
 
-    static {
+    private RequestScheduler() {}
+
+    /** Idempotent. It throws if this JVM lacks the scheduler's constructor, so a front end fails before it listens. */
+    static void startCarriers() {
         CARRIERS.prestartAllCoreThreads();
     }
-
-    private RequestScheduler() {}
 
     /** Returns the longest recent wait in the run queue, less the time since it ended. */
     public static long getQueueDelayNanos() {

@@ -42,6 +42,7 @@ public final class RequestTracker {
             long maxRequestBytes,
             RequestUsage.Listener usageListener,
             boolean hasAccessLog) {
+        RequestScheduler.startCarriers();
         this.memory = memory;
         this.maxRequestBytes = maxRequestBytes;
         this.registry = registry;
