@@ -121,10 +121,14 @@ final class ContinuationReader {
     }
 
     private void followCompactions(ObjectLoader current) {
-        if (current.getManifest().getVersion() > loader.getManifest().getVersion()
-                && hasUnreadChunks()
-                && !tryUseIdenticalCopy(current)) {
+        if (current.getManifest().getVersion() <= loader.getManifest().getVersion() || !hasUnreadChunks()) {
+            return;
+        }
+        List<ChunkAddress> formerChunks = chunks;
+        if (!tryUseIdenticalCopy(current)) {
             spoolUnreadChunks();
+        } else if (!chunks.equals(formerChunks)) {
+            Relocation.countRelocation(runtime);
         }
     }
 

@@ -29,7 +29,11 @@ final class Relocation {
             UnavailableException failure,
             Function<ObjectLoader, T> locator) {
         ObjectLoader current = loader.findSuccessor().orElseThrow(() -> failure);
-        runtime.getMetrics().counter("packtable.fetch.relocations").increment();
+        countRelocation(runtime);
         return current.callAsSuccessor(locator);
+    }
+
+    static void countRelocation(StoreRuntime runtime) {
+        runtime.getMetrics().counter("packtable.fetch.relocations").increment();
     }
 }
