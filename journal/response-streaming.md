@@ -75,3 +75,5 @@ update only with the next application data, so the loop writes nothing meanwhile
 With the JDK's engine, responses still go through the loop.
 
 This change was timed only together with the [off-heap cache](off-heap-cache.md).
+
+A long response later came to collect 1 MiB for each write: see [streamed-packs.md](streamed-packs.md).
