@@ -54,6 +54,14 @@ Bytes over git's on git/git, with one part turned off:
 | `tree:N` reads the deeper levels of the client's trees only if they can matter | 60 to 18 ms for a cold fetch of 20 merges |
 | One acknowledgment before `ready` | 1 instead of 4,995 for a client with 17,000 unpushed heads, as from git |
 
+## Cost
+
+A depth-1 clone of jgit, 2,000 commits back, is the worst case for the search: most of its 2,646 objects are re-encoded, and few
+have a similar one. Repeated, it takes 10.5 ms of CPU instead of the 6.1 ms of 0.3.0, and cold about a fifth more, for 9% fewer bytes.
+Over a quarter of the repeated request is `DeltaBaseIndex.findBase`. Comparing each base only once per search gained nothing measurable.
+The effect on the hosting mix, whose depth-1 clones re-encode far fewer objects, is **not measured**. Neither is that of the smaller
+heap cache for chunks, 29% of the heap's caches instead of 54%. If the mix has become slower, cache the chosen bases by the plan's fingerprint.
+
 ## Failures and wrong guesses
 
 - **Deltas between whole entries.** A generated history's depth-50 clone had 1.56 times git's bytes. I blamed the tip tree, which
