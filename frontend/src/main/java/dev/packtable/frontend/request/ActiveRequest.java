@@ -22,6 +22,9 @@ public final class ActiveRequest {
     private static final String REQUEST_ID_KEY = "request_id";
     private static final long NOT_STALLED = Long.MIN_VALUE;
 
+    /** An error can quote megabytes of the request, and the log's queue is bounded only in lines. */
+    private static final int MAX_LOGGED_DETAIL_LENGTH = 1_024;
+
     /** A read from or write to the client. */
     @FunctionalInterface
     public interface ClientIo<T> {
@@ -156,7 +159,7 @@ public final class ActiveRequest {
             LOG.error("request {} failed", id, failure);
         }
         status = problem.status();
-        detail = problem.detail();
+        detail = problem.detail().substring(0, Math.min(problem.detail().length(), MAX_LOGGED_DETAIL_LENGTH));
         return problem;
     }
 
