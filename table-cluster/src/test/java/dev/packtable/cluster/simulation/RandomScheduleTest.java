@@ -23,7 +23,7 @@ class RandomScheduleTest {
         return parseSeeds("1..12");
     }
 
-    private static LongStream parseSeeds(String defaultRange) {
+    static LongStream parseSeeds(String defaultRange) {
         String[] bounds = System.getProperty("simulation.seeds", defaultRange).split("\\.\\.", 2);
         return LongStream.rangeClosed(Long.parseLong(bounds[0]), Long.parseLong(bounds[1]));
     }

@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A machine that runs the real {@link Node} on a simulated scheduler, network and disk. */
 final class SimulatedNode {
@@ -28,6 +30,8 @@ final class SimulatedNode {
     static final long REQUEST_BUDGET_BYTES = 4 << 20;
     static final long DISK_BYTES = 1L << 40;
     static final long MIN_FREE_DISK_BYTES = 1 << 20;
+    private static final byte[] CHECKPOINTS_START = {5};
+    private static final byte[] CHECKPOINTS_END = {7};
 
     NodeRecord record;
     final String id;
@@ -37,6 +41,9 @@ final class SimulatedNode {
 
     /** The typical time until a state machine gets a thread and has read the disk. */
     long stateThreadDelayNanos = 50_000;
+
+    /** The typical time until a worker takes a task. Unless it is 0, the tasks run out of order. */
+    long workerDelayNanos;
 
     Software software = ClusterVersions.THIS_BUILD;
     SimulatedProcess process;
@@ -85,7 +92,7 @@ final class SimulatedNode {
                         REQUEST_BUDGET_BYTES,
                         cluster.metadataLimits),
                 process,
-                process,
+                task -> runOnWorker(started, task),
                 process,
                 task -> started.schedule(
                         Duration.ofNanos(cluster.simulation.drawLatency(stateThreadDelayNanos, 0)), task),
@@ -101,6 +108,14 @@ final class SimulatedNode {
                 failure -> handleFailure(started, failure)));
         cluster.network.listen(record, process, new RequestDispatcher(node));
         node.start();
+    }
+
+    private void runOnWorker(SimulatedProcess owner, Runnable task) {
+        if (workerDelayNanos == 0) {
+            owner.execute(task);
+        } else {
+            owner.schedule(Duration.ofNanos(cluster.simulation.random.nextLong(2 * workerDelayNanos)), task);
+        }
     }
 
     /** Simulated cells are small and so stay in the store. Any append would fail, since the path cannot be a directory. */
@@ -144,9 +159,21 @@ final class SimulatedNode {
 
     /** Leaves the stopped node with what release 0.3.0 reads of its Raft store, unless that release would refuse the store. */
     void dropCheckpointsUnlessFinalized() {
+        replaceCheckpointsUnlessFinalized(Map.of());
+    }
+
+    /** Returns the entries of the Raft store that release 0.3.0 neither reads nor updates. */
+    Map<byte[], byte[]> copyCheckpoints() {
+        return new TreeMap<>(raftStore.entries.subMap(CHECKPOINTS_START, CHECKPOINTS_END));
+    }
+
+    /** Leaves the stopped node as if release 0.3.0 had run since {@link #copyCheckpoints} returned {@code checkpoints}. */
+    void replaceCheckpointsUnlessFinalized(Map<byte[], byte[]> checkpoints) {
         byte[] sequenceRecord = raftStore.get(new byte[2]);
         if (sequenceRecord != null && ByteBuffer.wrap(sequenceRecord).getInt() == 2) {
-            raftStore.writeAndFlush(new Batch().deleteRange(new byte[] {5}, new byte[] {7}));
+            Batch batch = new Batch().deleteRange(CHECKPOINTS_START, CHECKPOINTS_END);
+            checkpoints.forEach(batch::put);
+            raftStore.writeAndFlush(batch);
         }
     }
 
