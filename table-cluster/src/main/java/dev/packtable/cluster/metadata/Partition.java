@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,9 @@ final class Partition {
     private static final int PREFETCH_CELL_COUNT = 32;
 
     private static final int PREFETCH_BYTES = 32 << 10;
-    private static final int DELETE_PAGE_SIZE = 1024;
+
+    /** A delete adds this much of its range to the heap, and reads the rest without keeping it. */
+    private static final int MAX_DELETE_LOAD_BYTES = 8 << 20;
 
     /** The last put or delete of one key. */
     private static final class Change {
@@ -108,6 +111,7 @@ final class Partition {
     /** Reads growing pages of both stored indexes in turn, so it costs the lesser of the cells in the range and the newer ones. */
     private void loadMatches(VersionedRange range, KeyRange keyRange, int limit, long maxBytes) {
         long initialBytes = cells.getHeapBytes();
+        LongSupplier remainingBytes = () -> maxBytes - (cells.getHeapBytes() - initialBytes);
         boolean isSelectiveVersion = range.getVersion() > 0;
         for (long pageSize = isSelectiveVersion ? PREFETCH_CELL_COUNT : limit; ; pageSize *= 4) {
             ByteString missingKey = loadedRanges.findFirstMissingKey(keyRange);
@@ -125,14 +129,13 @@ final class Partition {
                             == limit) {
                 return;
             }
-            if (isSelectiveVersion && tryLoadNewer(range.getVersion(), pageSize)) {
+            if (isSelectiveVersion && tryLoadNewer(range.getVersion(), pageSize, remainingBytes)) {
                 return;
             }
-            long remainingBytes = maxBytes - (cells.getHeapBytes() - initialBytes);
-            if (remainingBytes <= 0) {
+            if (remainingBytes.getAsLong() <= 0) {
                 throw new ReadTooLargeException(maxBytes);
             }
-            loadPage(new KeyRange(missingKey, keyRange.end()), pageSize, remainingBytes);
+            loadPage(new KeyRange(missingKey, keyRange.end()), pageSize, remainingBytes.getAsLong());
         }
     }
 
@@ -186,8 +189,8 @@ final class Partition {
         loadedRanges.add(new KeyRange(range.start(), page.end));
     }
 
-    /** Loads all cells that are newer than {@code version}. Loads none and returns false if they exceed {@code maxCount}. */
-    private boolean tryLoadNewer(long version, long maxCount) {
+    /** Loads all cells that are newer than {@code version}. Returns false if they exceed {@code maxCount} or {@code remainingBytes}. */
+    private boolean tryLoadNewer(long version, long maxCount, LongSupplier remainingBytes) {
         List<ByteString> newerKeys = new ArrayList<>();
         store.scan(
                 keys.ofVersion(version + 1, ByteString.EMPTY),
@@ -196,7 +199,12 @@ final class Partition {
         if (newerKeys.size() > maxCount) {
             return false;
         }
-        newerKeys.forEach(this::findCell);
+        for (ByteString key : newerKeys) {
+            if (remainingBytes.getAsLong() <= 0) {
+                return false;
+            }
+            findCell(key);
+        }
         loadedAfterVersion = version;
         return true;
     }
@@ -212,21 +220,43 @@ final class Partition {
 
     /** Deletes the cells of {@code range} that are not newer than its version, and passes each to {@code listener}. */
     void delete(VersionedRange range, long writeVersion, Consumer<MetadataCell> listener) {
-        VersionedRange.Builder remaining = range.toBuilder().clearVersion();
-        while (true) {
-            List<MetadataCell> page = findNewer(remaining.build(), DELETE_PAGE_SIZE);
-            for (MetadataCell cell : page) {
-                if (cell.getVersion() <= range.getVersion()) {
-                    recordChange(cell.getKey(), cell.getVersion(), writeVersion);
-                    cells.remove(cell.getKey());
-                    listener.accept(cell);
-                }
-            }
-            if (page.size() < DELETE_PAGE_SIZE) {
-                return;
-            }
-            remaining.setStart(KeyRange.ofKey(page.getLast().getKey()).end());
+        KeyRange keyRange = new KeyRange(range.getStart(), range.getEnd());
+        if (!keyRange.contains(keyRange.start())) {
+            return;
         }
+        Consumer<MetadataCell> deleteUnlessNewer = cell -> {
+            if (cell.getVersion() <= range.getVersion()) {
+                recordChange(cell.getKey(), cell.getVersion(), writeVersion);
+                cells.remove(cell.getKey());
+                listener.accept(cell);
+            }
+        };
+        ByteString missingKey = loadStartOfRange(keyRange);
+        cells.findNewer(range.toBuilder().clearVersion().build(), Integer.MAX_VALUE)
+                .forEach(deleteUnlessNewer);
+        if (missingKey != null) {
+            store.scan(keys.ofCell(missingKey), keys.ofRangeEnd(keyRange.end()), (storeKey, value) -> {
+                ByteString key = StateKeys.decodeCellKey(storeKey);
+                if (!changes.containsKey(key)) {
+                    deleteUnlessNewer.accept(StateKeys.decodeCell(key, value));
+                }
+                return true;
+            });
+        }
+    }
+
+    /** Returns the lowest key of {@code range} that is still not loaded, or null if all are. */
+    private @Nullable ByteString loadStartOfRange(KeyRange range) {
+        if (isSingleKey(range)) {
+            findCell(range.start());
+            return null;
+        }
+        prefetch();
+        ByteString missingKey = loadedRanges.findFirstMissingKey(range);
+        if (missingKey != null) {
+            loadPage(new KeyRange(missingKey, range.end()), Long.MAX_VALUE, MAX_DELETE_LOAD_BYTES);
+        }
+        return loadedRanges.findFirstMissingKey(range);
     }
 
     private void recordChange(ByteString key, long replacedVersion, long writeVersion) {
