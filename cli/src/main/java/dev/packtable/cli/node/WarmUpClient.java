@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +21,8 @@ import org.eclipse.jgit.lib.ObjectId;
  * API, fetches the thin pack of that commit, and pushes it to another. Bodies are Latin-1 strings.
  */
 final class WarmUpClient {
+    static final String HOST = "127.0.0.1";
+
     private static final String SOURCE = "warm-up/source";
     private static final String MIRROR = "warm-up/mirror";
     private static final String BRANCH = "refs/heads/main";
@@ -31,13 +31,13 @@ final class WarmUpClient {
 
     private final ObjectMapper json = new ObjectMapper();
     private final Random random = new Random(0);
-    private final WarmUpConnection connection;
-    private final String authorization;
+    private final int port;
+    private final String token;
     private String tipId = ObjectId.zeroId().name();
 
-    WarmUpClient(WarmUpConnection connection, String token) {
-        this.connection = connection;
-        authorization = "Basic " + Base64.getEncoder().encodeToString(("git:" + token).getBytes(ISO_8859_1));
+    WarmUpClient(int port, String token) {
+        this.port = port;
+        this.token = token;
     }
 
     void createRepositories() throws IOException {
@@ -132,19 +132,18 @@ final class WarmUpClient {
 
     /** Sends a GET if {@code body} is empty, and otherwise a POST. Throws unless the status is 2xx. */
     private String sendRequest(String path, String contentType, String body) throws IOException {
-        if (path.contains("/info/refs")) {
-            connection.disconnect();
-        }
-        FullHttpRequest request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1,
-                body.isEmpty() ? HttpMethod.GET : HttpMethod.POST,
-                path,
-                Unpooled.copiedBuffer(body, ISO_8859_1));
-        request.headers().set("Authorization", authorization).set("Git-Protocol", "version=2");
+        var connection =
+                URI.create("http://" + HOST + ":" + port + path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        connection.setRequestProperty("Git-Protocol", "version=2");
         if (!body.isEmpty()) {
-            request.headers().set("Content-Type", contentType).setInt("Content-Length", body.length());
+            connection.setRequestProperty("Content-Type", contentType);
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(body.getBytes(ISO_8859_1));
         }
-        return connection.sendRequest(request);
+        try (InputStream response = connection.getInputStream()) {
+            return new String(response.readAllBytes(), ISO_8859_1);
+        }
     }
 
     private static String encodeLines(String... lines) {
