@@ -26,3 +26,4 @@
 - **Cost:** A start reads each snapshot twice. A leader reads each chunk that it sends, and a follower reads back those that it has
   received. No format changes.
 - **Tests:** `SnapshotEvictionTest`. `MetadataHeapSlowSuite` is expected to fail.
+- **Later:** [The cells moved to the disk](metadata-on-disk.md), which removed the limit and both tests.

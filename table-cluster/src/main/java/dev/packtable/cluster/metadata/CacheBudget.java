@@ -23,7 +23,7 @@ public final class CacheBudget {
         return Math.max(MIN_READ_BYTES, 2 * capacityBytes);
     }
 
-    public long getUsedBytes() {
+    long getUsedBytes() {
         return usedBytes.get();
     }
 
