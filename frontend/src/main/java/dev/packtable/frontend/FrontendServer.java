@@ -120,7 +120,7 @@ public final class FrontendServer implements AutoCloseable {
         scheduleTask(
                 () -> {
                     tracker.chargeLongTasks();
-                    admission.runControlLoop(httpServer.getConnectionCount() + tracker.getActiveCount());
+                    admission.runControlLoop(Math.max(httpServer.getConnectionCount(), tracker.getActiveCount()));
                 },
                 AdmissionController.CONTROL_INTERVAL);
         scheduleTask(heartbeats::sendDue, HEARTBEAT_CHECK_INTERVAL);

@@ -82,7 +82,7 @@ public final class AdmissionController {
     /**
      * Takes slots back from slow clients and stalled storage, and refuses the queued requests that should not wait on.
      *
-     * @param backlog the number of open connections and of requests in progress
+     * @param backlog the number of open connections, or of requests in progress if that is higher
      */
     public void runControlLoop(int backlog) {
         cpuShares.decayCounters();

@@ -73,7 +73,7 @@ public final class LoadShedder {
         long delayNanos = request.getStartDelayNanos();
         arrivalCount.increment();
         detector.recordDelay(delayNanos);
-        if (!detector.isOverloaded()) {
+        if (!detector.isOverloaded() || request.getUsage().isSubjectCrowdedOut()) {
             return;
         }
         double share = request.getUsage().getCpuShare();

@@ -2,6 +2,7 @@ package dev.packtable.frontend.admission;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -39,7 +40,7 @@ final class OverloadDetector {
         }
     }
 
-    /** Ends an interval of 100 ms. {@code backlog} counts the open connections and the requests in progress. */
+    /** Ends an interval of 100 ms. {@code backlog} counts the clients that are connected or being served. */
     synchronized void endInterval(int backlog) {
         Interval last = new Interval(maxDelayNanos.getAndSet(0), backlog);
         window.addLast(last);
@@ -54,9 +55,12 @@ final class OverloadDetector {
         long lateCount = window.stream()
                 .filter(interval -> interval.maxDelayNanos() > TARGET_DELAY_NANOS)
                 .count();
+        // A fixed number of clients that start together is a step, and refusing them would only make them retry.
+        Interval middle = List.copyOf(window).get(window.size() / 2);
         return last.maxDelayNanos() > MIN_OVERLOAD_DELAY_NANOS
                 && 2 * lateCount > WINDOW_INTERVAL_COUNT
                 && last.backlog() - window.getFirst().backlog() >= MIN_BACKLOG_GROWTH
+                && last.backlog() - middle.backlog() >= MIN_BACKLOG_GROWTH / 2
                 && window.stream().allMatch(interval -> interval.backlog() <= last.backlog());
     }
 }

@@ -19,6 +19,7 @@ public final class CpuShares {
     private final AtomicLongArray poolNanos = new AtomicLongArray(COUNTER_COUNT);
     private volatile long totalNanos = MIN_TOTAL_NANOS;
     private volatile int activeSubjectCount;
+    private volatile boolean hasDominantSubject;
 
     /** The counters of one subject and one pool. */
     public final class Account {
@@ -40,6 +41,11 @@ public final class CpuShares {
             return Math.min(1, (subjectNanos.get(subjectIndex) + poolNanos.get(poolIndex)) / (2.0 * totalNanos));
         }
 
+        /** Returns whether the subject has used little of the CPU time, and another most of it. */
+        boolean isSubjectCrowdedOut() {
+            return hasDominantSubject && subjectNanos.get(subjectIndex) < totalNanos / 4;
+        }
+
         /** Returns whether the subject has used most of the CPU time while another subject was active. */
         boolean isSubjectDominant() {
             return activeSubjectCount > 1 && subjectNanos.get(subjectIndex) > totalNanos / 2;
@@ -55,13 +61,16 @@ public final class CpuShares {
         decay(poolNanos);
         decay(subjectNanos);
         long sumNanos = 0;
+        long maxNanos = 0;
         int activeCount = 0;
         for (int i = 0; i < COUNTER_COUNT; i++) {
             sumNanos += subjectNanos.get(i);
+            maxNanos = Math.max(maxNanos, subjectNanos.get(i));
             activeCount += subjectNanos.get(i) > 0 ? 1 : 0;
         }
         totalNanos = Math.max(MIN_TOTAL_NANOS, sumNanos);
         activeSubjectCount = activeCount;
+        hasDominantSubject = maxNanos > totalNanos / 2;
     }
 
     private static void decay(AtomicLongArray counters) {

@@ -63,6 +63,12 @@ public final class RequestUsage {
         return current != null && current.isSubjectDominant();
     }
 
+    /** Returns whether the subject has used little of the recent CPU time, and another most of it. */
+    public boolean isSubjectCrowdedOut() {
+        CpuShares.Account current = account;
+        return current != null && current.isSubjectCrowdedOut();
+    }
+
     /** Counts the connection of a refused request in the shares, so that a subject that is refused in bulk does not look light. */
     public void chargeRefusal() {
         CpuShares.Account current = account;

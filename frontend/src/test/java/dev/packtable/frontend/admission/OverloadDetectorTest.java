@@ -18,6 +18,7 @@ final class OverloadDetectorTest {
         "arrivals above capacity, " + OVERLOAD + ", true",
         "one burst, 0:0 90:1000 190:900 290:800 390:700 490:600 590:500 690:400 790:300, false",
         "leader election, 0:100 0:200 0:300 0:400 0:500 0:600 600:650 600:600 500:500 400:400 300:300, false",
+        "clients in a closed loop, 0:0 90:256 190:256 290:256 390:256 400:256 400:256, false",
         "pause of the process, 0:20 0:20 0:20 900:900 850:800 750:700 650:600, false",
         "few slow requests, 300:1 400:5 500:9 600:13 700:17 800:21, false",
         "growing number of idle connections, 1:100 1:300 2:500 1:700 3:900 1:1100, false"

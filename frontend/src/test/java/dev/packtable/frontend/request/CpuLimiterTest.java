@@ -96,6 +96,8 @@ final class CpuLimiterTest {
         RequestUsage light = new RequestUsage();
         light.setAccount(shares.getAccount("light", 1));
 
+        assertThat(light.isSubjectCrowdedOut()).isTrue();
+        assertThat(usage.isSubjectCrowdedOut()).isFalse();
         limiter.createPermit(light).acquire();
 
         assertThat(limiter.getWaitingCount()).isOne();
