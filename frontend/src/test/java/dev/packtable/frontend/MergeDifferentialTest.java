@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class MergeDifferentialTest extends FrontendTestBase {
     private static final int FIRST_SEED = Integer.getInteger("merge.firstSeed", 0);
     private static final int SEED_COUNT = Integer.getInteger("merge.seedCount", 150);
-    private static final int BATCH_SIZE = 250;
+    private static final int BATCH_SIZE = 25;
     private static final String CLIENTS_DIRECTORY = System.getenv("PACKTABLE_TEST_CLIENTS");
     private static final String CONFLICT = "conflict";
 
