@@ -54,7 +54,10 @@ each other. That predicts 3 to 4 minutes.
 ## Failures
 
 - `ChaosTest` exceeded the 5-minute timeout of all system tests once, at a load average of about 70. Its last step had ended after
-  296 s, of which the cluster's start took 45 s and the backup check 54 s. The timeout is unchanged. No other test failed from load.
+  296 s, of which the cluster's start took 45 s and the backup check 54 s. It did so twice more, at load averages above 100. It now has
+  15 minutes. A second model confirmed that the run's own limits check its promises, and rejected that timeout as the default, since
+  nothing else bounds a stalled clone in `StreamedCloneTest`. That test timed out once, at a load average of 200.
+- `MergeDifferentialTest` ran 150 merges of git in one script, which twice exceeded its minute under such load. A script now has 25.
 - `MetadataHeapSlowSuite` passed unexpectedly on this machine, in release 0.3.0 too. Its initial heap included 22 MB of allocation
   buffers, which it multiplied by 16. `MemoryPoolMXBean.getCollectionUsage` avoids that. The test has since been removed.
 - A selected run without `clean` compiled the generated class of a deleted protobuf message, and failed.

@@ -8,22 +8,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.util.QuotedString;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of {@code packtable-bench chaos}. docs/guarantees.md has the command for the full one. */
 @Tag("exclusive")
 class ChaosTest {
+    /** Only ends a run that hangs. The run itself limits the duration of each request and of each recovery. */
+    private static final int TIMEOUT_MINUTES = 15;
+
     @AutoClose
     private final PortBlock ports = PortBlock.reserveAny();
 
     @Test
+    @Timeout(value = TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
     void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home) throws IOException {
         ProcessBuilder chaos = Packtable.createProcess();
         List<String> command = chaos.command();
@@ -40,7 +47,9 @@ class ChaosTest {
                 "--min-pushes=10",
                 "--jvm-option=-XX:TieredStopAtLevel=1"));
 
-        assertThat(Execution.run(chaos, new byte[0]).expectSuccess()).contains("seed 1 passed", "3 faults");
+        assertThat(Execution.run(chaos, new byte[0], Duration.ofMinutes(TIMEOUT_MINUTES))
+                        .expectSuccess())
+                .contains("seed 1 passed", "3 faults");
     }
 
     /** The checkout's {@code bin/packtable} would start a Maven build inside this one. */

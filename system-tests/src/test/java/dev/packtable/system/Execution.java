@@ -12,9 +12,13 @@ import org.eclipse.jgit.util.FileUtils;
 
 /** A finished program. Each {@code char} of its output is one byte. */
 record Execution(List<String> command, int exitCode, String output, String errorOutput) {
-    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
 
     static Execution run(ProcessBuilder builder, byte[] input) {
+        return run(builder, input, DEFAULT_TIMEOUT);
+    }
+
+    static Execution run(ProcessBuilder builder, byte[] input, Duration timeout) {
         try {
             Path directory = Files.createTempDirectory("packtable-execution-");
             try {
@@ -22,7 +26,8 @@ record Execution(List<String> command, int exitCode, String output, String error
                         builder,
                         Files.write(directory.resolve("input"), input),
                         directory.resolve("output"),
-                        directory.resolve("error"));
+                        directory.resolve("error"),
+                        timeout);
             } finally {
                 FileUtils.delete(directory.toFile(), FileUtils.RECURSIVE);
             }
@@ -31,15 +36,16 @@ record Execution(List<String> command, int exitCode, String output, String error
         }
     }
 
-    private static Execution runWithFiles(ProcessBuilder builder, Path input, Path output, Path errorOutput)
+    private static Execution runWithFiles(
+            ProcessBuilder builder, Path input, Path output, Path errorOutput, Duration timeout)
             throws IOException, InterruptedException {
         Process process = builder.redirectInput(input.toFile())
                 .redirectOutput(output.toFile())
                 .redirectError(errorOutput.toFile())
                 .start();
         try {
-            assertThat(process.waitFor(TIMEOUT))
-                    .as("%s exits within %s", builder.command(), TIMEOUT)
+            assertThat(process.waitFor(timeout))
+                    .as("%s exits within %s", builder.command(), timeout)
                     .isTrue();
         } finally {
             process.destroy();
