@@ -41,9 +41,18 @@ or the deletions' lack of a pack.
 | The same with 2 million refs, in a heap of 1.2 GiB, at load 250 (bf443e4) | 0.66, 1.02 | 0.76, 0.90 | 18.8, 20.2; 26.8, 20.8 |
 | With the two changes below (c6f8a77) | 1.13, 1.07, 1.23 | 1.27, 1.14, 1.32 | 11.6, 8.1, 7.9; 9.5, 7.2, 5.0 |
 
-**The ref log was never archived.** In the third row, `RefLog.archiveCells` took a quarter of the CPU, and each push wrote 0.6 to
+On an idle machine with 32 cores, with 300,000 refs and phases of 6 s, release 0.3.0 and 0288d09f ran alternately, three times each.
+The second has all other changes since the release too.
+
+| | 0.3.0 | 0288d09f |
+| --- | --- | --- |
+| Branch creations a second | 751, 860, 915 | 772, 966, 820 |
+| Pushes a second in the mix | 13, 20, 18 | 867, 1,051, 855 |
+| Front-end CPU of a push with its advertisement, ms | 269, 231, 227 | 57, 45, 50 |
+
+**The ref log was never archived.** With 2 million refs, `RefLog.archiveCells` took a quarter of the CPU, and each push wrote 0.6 to
 3.5 MB. An archive required an unchanged repository record, which every merge of the overlay rewrites. So it failed, after copying a
-backlog that only grew. It now requires that the last of its cells still exists. In the last row a push wrote 44 to 53 kB. That
+backlog that only grew. It now requires that the last of its cells still exists. With c6f8a77 a push wrote 44 to 53 kB. That
 comparison differs in size and load too. This may be why the bytes per push grow in long runs; no long run has checked it.
 
 **Fast-forwards.** Even without dropped history, each version computed its overlay's history down to the root commit, only to show
