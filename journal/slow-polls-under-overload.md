@@ -1,6 +1,6 @@
 # Polls take seconds under overload
 
-This bug is open: its probable cause is removed, but the run that showed it has not been repeated.
+The main cause was the accept backlog: see [load-shedding.md](load-shedding.md). The run that showed it has not been repeated at that size.
 
 - **Found by:** the benchmark's `overload` scenario, on 0.2.0 in the production configuration.
 - **Symptom:** At 8 units a second, where 3.3 are sustained, polls took 3 s at p50 and only 1% of requests failed. The limits were
