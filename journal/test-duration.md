@@ -6,7 +6,7 @@ the tests of its dependencies, and Error Prone ran before every module's tests. 
 
 ## Measurements
 
-These are single runs on one 32-core machine with 125 GiB that other builds saturated. **None is on idle cores.** CPU time omits
+These are single runs on one 32-core machine with 125 GiB that other builds saturated. None in this table is on idle cores. CPU time omits
 the detached nodes of the system tests.
 
 | Run | Cores | Load average | Wall time | CPU time | Tests |
@@ -37,6 +37,9 @@ On 32 cores the first eight jobs start together. 42 CPU minutes need at least 80
 and then one serial part: `ChaosTest` (141 to 172 s), `ClusterLifecycleTest` (149 to 185 s) or lint, whose modules wait for
 each other. That predicts 3 to 4 minutes.
 
+Five consecutive runs at 3e088422, on 30 cores of the otherwise nearly idle machine, took 240, 337, 300, 251 and 219 s. The third failed
+one test, because of [a race in the SSH server](ssh-exit-status.md) that is now fixed.
+
 ## Options
 
 | Option | Result |
@@ -66,7 +69,7 @@ each other. That predicts 3 to 4 minutes.
 
 ## Next steps
 
-- Measure on 32 idle cores.
+- Repeat the five runs.
 - Shorten `ChaosTest` and split `ClusterLifecycleTest`. Both start many JVMs. A class data sharing archive might help, but it needs
   jars instead of class directories.
 - Lint the modules independently, against the classes of `compile`, once lint is the longest job.

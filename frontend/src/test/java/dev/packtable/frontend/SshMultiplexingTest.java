@@ -65,6 +65,16 @@ final class SshMultiplexingTest extends FrontendTestBase {
         assertThat(master.isAlive()).isTrue();
     }
 
+    /** A client whose input has ended closes the channel on EOF, and exits with 255 if it has no status by then. */
+    @Test
+    void exitStatusPrecedesEof() throws Exception {
+        Process command = startSsh("-vv git@127.0.0.1 git-upload-pack acme/app.git");
+        command.getOutputStream().close();
+
+        assertThat(command.getErrorStream()).asString(UTF_8).containsSubsequence("rtype exit-status", "rcvd eof");
+        assertThat(command.waitFor()).isZero();
+    }
+
     @Test
     void loginsOverTheConnectionLimitLeaveNoEntry() throws Exception {
         List<Process> commands = new ArrayList<>();

@@ -53,6 +53,19 @@ final class GitChannelSession extends ChannelSession {
         }
     }
 
+    /** MINA sends EOF before the exit status, which is lost if the client answers that EOF by closing the channel. */
+    @Override
+    protected void closeShell(int exitValue, boolean closeImmediately) throws IOException {
+        if (!isClosing()) {
+            super.sendExitStatus(exitValue);
+        }
+        super.closeShell(exitValue, closeImmediately);
+    }
+
+    /** {@link #closeShell} has sent it. */
+    @Override
+    protected void sendExitStatus(int exitValue) {}
+
     private OpenFuture refuseChannel(String reason) {
         OpenFuture refusal = new DefaultOpenFuture(this, this);
         refusal.setException(
