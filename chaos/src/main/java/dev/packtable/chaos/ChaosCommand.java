@@ -84,8 +84,11 @@ public final class ChaosCommand implements Callable<Integer> {
             description = "From 3 to 9. Default: 3 + seed %% 4 for the scenario FAULTS, 6 for OPERATIONS, otherwise 3.")
     private @Nullable Integer storageNodeCount;
 
-    @Option(names = "--frontends", description = "From 1 to 8.")
-    private int frontendCount = 3;
+    @Option(
+            names = "--frontends",
+            description =
+                    "From 1 to 8. From 5, all but the first forward requests to each other. Default: 5 for the scenario FAULTS, otherwise 3.")
+    private @Nullable Integer frontendCount;
 
     @Option(
             names = "--clients",
@@ -141,7 +144,7 @@ public final class ChaosCommand implements Callable<Integer> {
         int defaultNodeCount = scenario.getDefaultStorageNodeCount(seed);
         List<String> options = new ArrayList<>(List.of(
                 "--storage-nodes=" + Objects.requireNonNullElse(storageNodeCount, defaultNodeCount),
-                "--frontends=" + frontendCount,
+                "--frontends=" + getFrontendCount(),
                 "--base-port=" + getBasePort(seed)));
         if (scenario == ChaosScenario.TRANSPORTS) {
             options.addAll(List.of("--tls", "--mutual-tls", "--ssh"));
@@ -160,6 +163,10 @@ public final class ChaosCommand implements Callable<Integer> {
         return options;
     }
 
+    private int getFrontendCount() {
+        return Objects.requireNonNullElse(frontendCount, scenario == ChaosScenario.FAULTS ? 5 : 3);
+    }
+
     private long getBasePort(long seed) {
         return basePort + (seed - firstSeed) * PORTS_PER_SEED;
     }
@@ -175,7 +182,7 @@ public final class ChaosCommand implements Callable<Integer> {
         checkRange("--seed-count", seedCount, 1, 100);
         checkRange("--parallel", parallelSeedCount, 1, 100);
         checkRange("--storage-nodes", Objects.requireNonNullElse(storageNodeCount, 3), 3, 9);
-        checkRange("--frontends", frontendCount, 1, 8);
+        checkRange("--frontends", getFrontendCount(), 1, 8);
         boolean needsHistory = scenario == ChaosScenario.RESUME || scenario == ChaosScenario.CHECK;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
             checkExistence(getHistoryFile(seed), needsHistory);

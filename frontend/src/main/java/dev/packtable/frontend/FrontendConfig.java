@@ -1,6 +1,7 @@
 package dev.packtable.frontend;
 
 import dev.packtable.frontend.access.ForgeUrls;
+import dev.packtable.frontend.affinity.AffinityConfig;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowPlaintext whether to serve HTTP without TLS beyond loopback, as behind a proxy that terminates TLS
  * @param drainDelay how long a shutdown keeps accepting connections, so that load balancers can notice it first
  * @param drainTimeout how long a shutdown takes at most, {@code drainDelay} included
+ * @param affinity null if the front end neither forwards requests nor receives forwarded ones
  */
 public record FrontendConfig(
         InetSocketAddress httpAddress,
@@ -25,7 +27,8 @@ public record FrontendConfig(
         Duration drainDelay,
         Duration drainTimeout,
         boolean hasAccessLog,
-        FrontendLimits limits) {
+        FrontendLimits limits,
+        @Nullable AffinityConfig affinity) {
     private static final int MIN_ADMIN_TOKEN_LENGTH = 16;
 
     /** PEM files. The key is in PKCS #8 form. */

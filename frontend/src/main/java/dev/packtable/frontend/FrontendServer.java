@@ -9,6 +9,7 @@ import dev.packtable.frontend.access.SshAuthorizer;
 import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.frontend.access.TransferFence;
 import dev.packtable.frontend.admission.AdmissionController;
+import dev.packtable.frontend.affinity.AffinityService;
 import dev.packtable.frontend.api.ApiRoutes;
 import dev.packtable.frontend.http.HttpServer;
 import dev.packtable.frontend.http.Route;
@@ -49,6 +50,7 @@ public final class FrontendServer implements AutoCloseable {
     private final FrontendConfig config;
     private final RequestTracker tracker;
     private final UsageService usage;
+    private final AffinityService affinity;
     private final List<Route> routes = new ArrayList<>();
     private final HttpServer httpServer;
     private final @Nullable GitSshServer sshServer;
@@ -85,8 +87,15 @@ public final class FrontendServer implements AutoCloseable {
                 new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
         SshKeyStore sshKeys = new SshKeyStore(services.metadata(), services.store());
         RequestStatistics statistics = new RequestStatistics(services.registry());
+        affinity = new AffinityService(
+                config.affinity(),
+                services.store(),
+                services.metadata(),
+                new AffinityService.Status(services.isReady(), admission.getShedder()::isOverloaded),
+                limits.clientTimeout(),
+                services.registry());
 
-        routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
+        routes.addAll(new SmartHttpRoutes(authenticator, protocol, affinity.getForwarder()).listRoutes());
         routes.addAll(new ApiRoutes(authenticator, admission)
                 .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats, usage));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
@@ -94,7 +103,8 @@ public final class FrontendServer implements AutoCloseable {
                         services,
                         authenticator,
                         new StatusPage(services, statistics, new UsageTables(usage), admission.getShedder()),
-                        isDraining::get)
+                        isDraining::get,
+                        affinity.getInstanceId())
                 .listRoutes());
         // SSH listens first, so that /readyz cannot succeed while the SSH port still refuses connections.
         sshServer = config.ssh() == null
@@ -116,6 +126,7 @@ public final class FrontendServer implements AutoCloseable {
             Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
             throw e;
         }
+        affinity.startRefreshing(httpServer.getPort(), certificate);
         usage.startTasks(tracker::reportActiveUsage);
         scheduleTask(
                 () -> {
@@ -158,6 +169,7 @@ public final class FrontendServer implements AutoCloseable {
         }
         long startNanos = System.nanoTime();
         long timeoutNanos = config.drainTimeout().toNanos();
+        affinity.stopReceiving();
         httpServer.disableKeepAlive();
         waitUntil(() -> System.nanoTime() - startNanos >= config.drainDelay().toNanos(), startNanos + timeoutNanos);
         httpServer.stopAccepting();
@@ -168,6 +180,7 @@ public final class FrontendServer implements AutoCloseable {
         httpServer.close();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
         timer.shutdownNow();
+        affinity.close();
         usage.close();
     }
 

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.affinity.AffinityService;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Problem;
@@ -27,9 +28,15 @@ final class OperatorRoutes {
     private final StatusPage statusPage;
     private final StorageProbe storageProbe;
     private final BooleanSupplier isDraining;
+    private final String instanceId;
 
     OperatorRoutes(
-            FrontendServices services, Authenticator authenticator, StatusPage statusPage, BooleanSupplier isDraining) {
+            FrontendServices services,
+            Authenticator authenticator,
+            StatusPage statusPage,
+            BooleanSupplier isDraining,
+            String instanceId) {
+        this.instanceId = instanceId;
         this.services = services;
         this.authenticator = authenticator;
         this.statusPage = statusPage;
@@ -43,7 +50,7 @@ final class OperatorRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                createRoute(GET, "/healthz", "get_health", exchange -> exchange.sendText("ok\n")),
+                createRoute(GET, "/healthz", "get_health", this::serveHealth),
                 createRoute(GET, "/readyz", "get_readiness", this::serveReadiness),
                 createRoute(GET, "/metrics", "get_metrics", this::serveMetrics),
                 createRoute(GET, "/status", "get_status_page", this::serveStatusPage),
@@ -85,6 +92,11 @@ final class OperatorRoutes {
         authenticator
                 .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
                 .requireClusterAdmin();
+    }
+
+    private void serveHealth(Exchange exchange) throws IOException {
+        exchange.setHeader(AffinityService.INSTANCE_HEADER, instanceId);
+        exchange.sendText("ok\n");
     }
 
     private void serveReadiness(Exchange exchange) throws IOException {

@@ -228,7 +228,8 @@ final class AccessTest extends FrontendTestBase {
                         Duration.ZERO,
                         Duration.ZERO,
                         /* hasAccessLog= */ false,
-                        FrontendLimits.createDefault()))
+                        FrontendLimits.createDefault(),
+                        /* affinity= */ null))
                 .hasMessageContaining("without TLS");
     }
 

@@ -17,6 +17,7 @@ import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.frontend.admission.AdmissionLimits;
+import dev.packtable.frontend.affinity.AffinityConfig;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
@@ -79,7 +80,7 @@ final class TestFrontend implements AutoCloseable {
     }
 
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    final MetadataTable metadata = new InMemoryMetadataTable();
+    MetadataTable metadata = new InMemoryMetadataTable();
     final StoreInterceptor interceptor = new StoreInterceptor();
     final StoreInterceptor storeMetadataInterceptor = new StoreInterceptor();
     FrontendConfig.Tls tls;
@@ -98,6 +99,8 @@ final class TestFrontend implements AutoCloseable {
 
     volatile boolean isReady = true;
     volatile Supplier<List<StatusTable>> clusterStatus = List::of;
+    AffinityConfig affinity;
+    ContentTable chunks = new InMemoryContentTable();
     ContentTable objectIndex = new InMemoryContentTable();
     StoreCaches caches;
     TableRepositoryStore store;
@@ -107,10 +110,7 @@ final class TestFrontend implements AutoCloseable {
 
     /** Starts with the empty repository {@code acme/app}. */
     void start(Path scratchDirectory) throws IOException {
-        Tables tables = new Tables(
-                        new InMemoryContentTable(),
-                        objectIndex,
-                        storeMetadataInterceptor.wrap(MetadataTable.class, metadata))
+        Tables tables = new Tables(chunks, objectIndex, storeMetadataInterceptor.wrap(MetadataTable.class, metadata))
                 .withRoundTripCounting();
         StoreOptions options = StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store"));
         StoreInterceptor clock = new StoreInterceptor();
@@ -118,7 +118,9 @@ final class TestFrontend implements AutoCloseable {
         StoreRuntime runtime = clock.wrap(StoreRuntime.class, new SystemRuntime(registry));
         caches = StoreCaches.create(runtime, options.cacheBytes());
         store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1);
-        store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
+        if (store.list("", "", 1).isEmpty()) {
+            store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
+        }
         FrontendLimits limits =
                 new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
         server = FrontendServer.start(
@@ -133,7 +135,8 @@ final class TestFrontend implements AutoCloseable {
                         drainDelay,
                         drainTimeout,
                         /* hasAccessLog= */ false,
-                        limits),
+                        limits,
+                        affinity),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),
                         caches::clear,

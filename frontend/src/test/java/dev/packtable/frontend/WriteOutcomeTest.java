@@ -39,7 +39,9 @@ final class WriteOutcomeTest extends FrontendTestBase {
     @Test
     void gitDoesNotResendPushWhoseReportIsLost() throws Exception {
         String commitId = commitFile("file", "content");
-        try (var proxy = new ReportDroppingProxy(frontend.server.getHttpPort())) {
+        try (var proxy = new FaultyProxy()) {
+            proxy.redirectTo(frontend.server.getHttpPort());
+            proxy.dropFirstReport();
             String url = frontend.getGitUrl().replace(":" + frontend.server.getHttpPort(), ":" + proxy.getPort());
 
             assertThat(runFailingGit("-C work push " + url + " main"))

@@ -1,6 +1,7 @@
 package dev.packtable.store;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -14,6 +15,9 @@ public interface RepositoryStore extends AutoCloseable {
      * @throws RepositoryNotFoundException here and in every other method, if the repository does not exist
      */
     Repository open(RepositoryName name);
+
+    /** Returns the pool that {@code name} leads to or recently led to, with at most one read. It is a hint, and grants nothing. */
+    OptionalLong findLikelyPoolId(RepositoryName name);
 
     /**
      * Creates an empty repository in a new pool.

@@ -89,7 +89,8 @@ final class InMemoryCluster implements AutoCloseable {
                         Duration.ZERO,
                         Duration.ZERO,
                         /* hasAccessLog= */ false,
-                        FrontendLimits.createDefault()),
+                        FrontendLimits.createDefault(),
+                        /* affinity= */ null),
                 new FrontendServices(
                         addHooks(RepositoryStore.class, store),
                         () -> {},

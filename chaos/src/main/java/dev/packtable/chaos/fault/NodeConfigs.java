@@ -51,7 +51,10 @@ record NodeConfigs(Path directory) {
                 return;
             }
             config.put("grace_period", "5s").put("sweep_interval", SWEEP_INTERVAL.toSeconds() + "s");
-            if (!id.equals(DEFAULT_FRONTEND_ID)) {
+            if (id.equals(DEFAULT_FRONTEND_ID)) {
+                // The others' timeout would apply to the requests that it forwarded.
+                config.put("affinity", false);
+            } else {
                 config.put("cache_size", "1MiB").withObjectProperty("cluster").put("request_timeout", "3s");
             }
         });

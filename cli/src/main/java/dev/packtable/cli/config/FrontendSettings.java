@@ -7,6 +7,7 @@ import dev.packtable.cluster.TableClientConfig;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.frontend.access.ForgeUrls;
+import dev.packtable.frontend.affinity.AffinityConfig;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.StoreOptions;
 import java.lang.management.ManagementFactory;
@@ -23,6 +24,8 @@ public record FrontendSettings(
         Secret adminTokenFile,
         Secret tokenSigningKeyFile,
         Optional<String> zone,
+        Optional<Address> advertise,
+        Optional<Boolean> affinity,
         Optional<Tls> tls,
         Optional<Boolean> allowPlaintext,
         Optional<Ssh> ssh,
@@ -69,7 +72,16 @@ public record FrontendSettings(
                 drainDelay.orElse(timeout.dividedBy(4)),
                 timeout,
                 accessLog.orElse(true),
-                FrontendLimits.createDefault());
+                FrontendLimits.createDefault(),
+                affinity.orElse(true) ? toAffinityConfig() : null);
+    }
+
+    private AffinityConfig toAffinityConfig() {
+        Address storageAddress = cluster.initialMembers().getFirst().address();
+        return AffinityConfig.createDefault(
+                zone.orElse(""),
+                () -> advertise.map(Address::host).orElseGet(() -> Addresses.findLocalHost(listen, storageAddress)),
+                advertise.orElse(listen).port());
     }
 
     public TableClientConfig toClientConfig() {

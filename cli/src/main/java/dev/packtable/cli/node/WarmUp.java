@@ -56,7 +56,8 @@ final class WarmUp {
                 Duration.ZERO,
                 Duration.ZERO,
                 /* hasAccessLog= */ false,
-                FrontendLimits.createDefault());
+                FrontendLimits.createDefault(),
+                /* affinity= */ null);
         try (StoreCaches caches = StoreCaches.create(runtime, CACHE_BYTES, CACHE_BYTES);
                 var store = new TableRepositoryStore(
                         tables, StoreOptions.createDefault(scratchDirectory), runtime, caches, ObjectHasher.SHA_1);

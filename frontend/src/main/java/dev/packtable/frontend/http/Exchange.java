@@ -9,6 +9,7 @@ import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.ResponseStream;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.io.IOException;
@@ -71,6 +73,20 @@ public final class Exchange {
 
     public @Nullable String getHeader(CharSequence name) {
         return requestHead.headers().get(name);
+    }
+
+    /** Returns -1 for a chunked body. */
+    public long getContentLength() {
+        return HttpUtil.isTransferEncodingChunked(requestHead) ? -1 : HttpUtil.getContentLength(requestHead, 0L);
+    }
+
+    /** Returns the request line and headers for another front end, which then logs the same request ID. */
+    public HttpRequest copyRequestHead() {
+        return new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1,
+                requestHead.method(),
+                requestHead.uri(),
+                requestHead.headers().copy().set(REQUEST_ID, request.getId()));
     }
 
     /** Returns the part of the path that matched {@code {name}} in the route's template. */

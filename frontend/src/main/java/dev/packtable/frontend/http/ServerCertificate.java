@@ -1,5 +1,7 @@
 package dev.packtable.frontend.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -15,6 +17,10 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.cert.Certificate;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +37,7 @@ public final class ServerCertificate {
     private final Path chainFile;
     private final Path keyFile;
     private volatile SslContext context;
+    private volatile String sha256 = "";
     private @Nullable PemContent lastContent;
 
     /** Released only at the next reload, since an event loop may be about to create a handler from it. */
@@ -63,6 +70,11 @@ public final class ServerCertificate {
         }
     }
 
+    /** Returns the hash of the certificate that new connections get, in hexadecimal. */
+    public String getSha256() {
+        return sha256;
+    }
+
     SslHandler createHandler(ByteBufAllocator allocator) {
         return context.newHandler(allocator);
     }
@@ -81,9 +93,11 @@ public final class ServerCertificate {
                     // The event loop would run a handshake's tasks itself, and then enter the handshake again.
                     .option(OpenSslContextOption.USE_TASKS, false)
                     .build();
-            runHandshake(candidate);
+            byte[] certificate = runHandshake(candidate).getEncoded();
+            sha256 = HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(certificate));
             return candidate;
-        } catch (IOException | IllegalArgumentException | DecoderException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException | DecoderException e) {
             ReferenceCountUtil.release(candidate);
             throw new IOException(
                     chainFile + " and " + keyFile + " must be a PEM certificate chain and its PKCS #8 private key: "
@@ -93,7 +107,7 @@ public final class ServerCertificate {
     }
 
     /** Netty detects a key that belongs to another certificate only in a handshake, so this runs one in memory. */
-    private static void runHandshake(SslContext serverContext) throws IOException {
+    private static Certificate runHandshake(SslContext serverContext) throws IOException {
         SslContext clientContext = SslContextBuilder.forClient()
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .build();
@@ -104,6 +118,10 @@ public final class ServerCertificate {
                 deliverMessages(client, server);
                 deliverMessages(server, client);
             }
+            return requireNonNull(client.pipeline().get(SslHandler.class))
+                    .engine()
+                    .getSession()
+                    .getPeerCertificates()[0];
         } finally {
             client.finishAndReleaseAll();
             server.finishAndReleaseAll();

@@ -20,7 +20,7 @@ public record GitCall(
         @Nullable String protocolParameters,
         boolean isStateless) {
     /** Returns the current grant, or throws if the call is a push that it cannot allow. */
-    Grant authorize() {
+    public Grant authorize() {
         Grant grant = grantReader.get();
         if (service == GitService.RECEIVE_PACK) {
             grant.precheckPermission(Permission.WRITE, repositoryName);

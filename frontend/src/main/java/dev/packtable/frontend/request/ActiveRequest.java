@@ -82,6 +82,12 @@ public final class ActiveRequest {
         return startDelayNanos;
     }
 
+    /** Returns the CPU time of the request so far. Only its main thread may call it. */
+    public long measureCpuNanos() {
+        executor.chargeMainThread();
+        return usage.getCpuNanos();
+    }
+
     public RequestUsage getUsage() {
         return usage;
     }

@@ -51,7 +51,7 @@ public record Problem(int status, String detail) {
     }
 
     /** Returns whether the status promises that nothing changed. */
-    private boolean isRefusal() {
+    public boolean isRefusal() {
         return status < INTERNAL_ERROR || status == UNAVAILABLE;
     }
 

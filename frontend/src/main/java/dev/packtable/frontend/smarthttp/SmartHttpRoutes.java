@@ -2,6 +2,7 @@ package dev.packtable.frontend.smarthttp;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.affinity.RequestForwarder;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.RequestBody;
 import dev.packtable.frontend.http.Route;
@@ -39,8 +40,10 @@ public final class SmartHttpRoutes {
 
     private final Authenticator authenticator;
     private final GitProtocol protocol;
+    private final RequestForwarder forwarder;
 
-    public SmartHttpRoutes(Authenticator authenticator, GitProtocol protocol) {
+    public SmartHttpRoutes(Authenticator authenticator, GitProtocol protocol, RequestForwarder forwarder) {
+        this.forwarder = forwarder;
         this.authenticator = authenticator;
         this.protocol = protocol;
     }
@@ -78,7 +81,21 @@ public final class SmartHttpRoutes {
         if (!expectedType.equals(exchange.getHeader(HttpHeaderNames.CONTENT_TYPE))) {
             throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be " + expectedType);
         }
-        try (InputStream input = decodeBody(exchange);
+        forwarder.serveRequest(exchange, call, new RequestForwarder.LocalHandler() {
+            @Override
+            public InputStream decodeBody(InputStream body) throws IOException {
+                return SmartHttpRoutes.decodeBody(exchange, body);
+            }
+
+            @Override
+            public void serveRequest(InputStream body) throws IOException {
+                serveLocally(exchange, call, body);
+            }
+        });
+    }
+
+    private void serveLocally(Exchange exchange, GitCall call, InputStream body) throws IOException {
+        try (InputStream input = decodeBody(exchange, body);
                 GitSession session = openSession(exchange, call, input, "result")) {
             if (PROBE_CONTENT_LENGTH.equals(exchange.getHeader(HttpHeaderNames.CONTENT_LENGTH))) {
                 preventPushResend(exchange, call);
@@ -131,10 +148,10 @@ public final class SmartHttpRoutes {
                 new GitStreams(input, output, body::isComplete, () -> body.awaitData(GitStreams.MIN_INPUT_PAUSE)));
     }
 
-    private static InputStream decodeBody(Exchange exchange) throws IOException {
+    private static InputStream decodeBody(Exchange exchange, InputStream body) throws IOException {
         return switch (Objects.requireNonNullElse(exchange.getHeader(HttpHeaderNames.CONTENT_ENCODING), "identity")) {
-            case "identity" -> exchange.getRequestBody();
-            case "gzip", "x-gzip" -> new BufferedInputStream(new GZIPInputStream(exchange.getRequestBody()), 2_048);
+            case "identity" -> body;
+            case "gzip", "x-gzip" -> new BufferedInputStream(new GZIPInputStream(body), 2_048);
             default ->
                 throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Encoding must be gzip or identity");
         };

@@ -81,6 +81,12 @@ final class NameRegistry {
         return findRepository(name, likelyId).or(() -> tryResolveName(name).map(ResolvedName::state));
     }
 
+    /** Returns the repository that had {@code name} at the last lookup, or else the one that has reserved it. */
+    Optional<MemberId> findLikelyId(RepositoryName name) {
+        return Optional.ofNullable(cache.getIfPresent(new NameKey(name, chunks.getDeletionFence())))
+                .or(() -> readReservation(name).map(Reservation::id));
+    }
+
     /** Like {@link RepositoryState#refresh}, but follows a detach. */
     RepositoryState refreshState(RepositoryState state) {
         return findState(state.getSettings().name(), state.getId())

@@ -61,6 +61,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -128,6 +129,13 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public Repository open(RepositoryName name) {
         return toRepository(names.getState(name));
+    }
+
+    @Override
+    public OptionalLong findLikelyPoolId(RepositoryName name) {
+        return names.findLikelyId(name).stream()
+                .mapToLong(id -> id.pool().value())
+                .findFirst();
     }
 
     @Override
