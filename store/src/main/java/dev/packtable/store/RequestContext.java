@@ -14,8 +14,9 @@ public final class RequestContext {
     final BooleanSupplier isCancelled;
     final MemoryAccount input;
     final MemoryAccount query;
-    final AtomicInteger roundTripCount = new AtomicInteger();
-    final AtomicInteger pendingCallCount = new AtomicInteger();
+    private final AtomicInteger roundTripCount = new AtomicInteger();
+    private final AtomicInteger pendingCallCount = new AtomicInteger();
+    private volatile Runnable commitWaitListener = () -> {};
     volatile boolean hasCommitted;
 
     /** {@code maxRequestBytes} limits the request's parsed input, and separately the data of its query. */
@@ -49,6 +50,37 @@ public final class RequestContext {
     /** Returns whether one of the table calls that {@link #getStorageRoundTripCount} counts is in progress. */
     public boolean isWaitingForStorage() {
         return pendingCallCount.get() > 0;
+    }
+
+    /** Runs {@code call}, which waits for storage, and counts it as a round trip of the caller's request. */
+    public static <T, E extends Throwable> T callAsRoundTrip(ScopedValue.CallableOp<T, E> call) throws E {
+        if (!RequestTask.isBound()) {
+            return call.call();
+        }
+        RequestContext context = RequestTask.getCurrent().context;
+        int countAtStart = context.roundTripCount.get();
+        context.pendingCallCount.incrementAndGet();
+        try {
+            return call.call();
+        } finally {
+            context.pendingCallCount.decrementAndGet();
+            context.roundTripCount.accumulateAndGet(countAtStart + 1, Math::max);
+        }
+    }
+
+    /** {@code listener} must not block. */
+    public void setCommitWaitListener(Runnable listener) {
+        commitWaitListener = listener;
+    }
+
+    /**
+     * Declares that the caller's request is a push that holds at most about 100 kB of unreserved heap, and from now on mostly
+     * waits for its commit. Admission control allows far more of those than of pushes that compute.
+     */
+    public static void startCommitWait() {
+        if (RequestTask.isBound()) {
+            RequestTask.getCurrent().context.commitWaitListener.run();
+        }
     }
 
     /** Returns a task that runs {@code task} for the caller's request, on any thread. */

@@ -19,23 +19,14 @@ record RoundTripHandler(Object table) implements InvocationHandler {
     public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments)
             throws Throwable {
         // isEnabled and the methods without parameters return state that the table client holds.
-        RequestContext context = arguments != null && !method.getName().equals("isEnabled") && RequestTask.isBound()
-                ? RequestTask.getCurrent().context
-                : null;
-        int countAtStart = 0;
-        if (context != null) {
-            countAtStart = context.roundTripCount.get();
-            context.pendingCallCount.incrementAndGet();
-        }
+        boolean isRemote = arguments != null && !method.getName().equals("isEnabled");
         try {
-            return method.invoke(table, arguments);
+            return isRemote
+                    ? RequestContext.<Object, ReflectiveOperationException>callAsRoundTrip(
+                            () -> method.invoke(table, arguments))
+                    : method.invoke(table, arguments);
         } catch (InvocationTargetException e) {
             throw requireNonNull(e.getCause());
-        } finally {
-            if (context != null) {
-                context.pendingCallCount.decrementAndGet();
-                context.roundTripCount.accumulateAndGet(countAtStart + 1, Math::max);
-            }
         }
     }
 }

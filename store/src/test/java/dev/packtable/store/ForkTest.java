@@ -7,6 +7,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -48,6 +49,15 @@ class ForkTest {
         @Override
         public ReadResult read(ByteString partition, List<RangeQuery> queries) {
             return delegate.read(partition, queries);
+        }
+
+        @Override
+        public List<WriteResult> writeBatch(
+                ByteString partition,
+                List<Condition> conditions,
+                List<Mutation> mutations,
+                List<BatchedWrite> followers) {
+            return delegate.writeBatch(partition, conditions, mutations, followers);
         }
 
         @Override

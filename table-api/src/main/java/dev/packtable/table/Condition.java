@@ -16,6 +16,12 @@ public sealed interface Condition {
      */
     record SameGeneration(long version) implements Condition {}
 
+    /**
+     * Holds if the cell exists, no recovery has happened since it was put, and its number is at most {@code maxValue}. See
+     * {@link Mutation.Increment}. Needs {@link ClusterVersion#V4}.
+     */
+    record CounterAtMost(ByteString key, long maxValue) implements Condition {}
+
     static Condition requireAbsent(ByteString key) {
         return new VersionEquals(key, 0);
     }

@@ -46,6 +46,16 @@ public interface MetadataTable {
     WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations);
 
     /**
+     * Like {@link #write}, but if that write is applied, each of {@code followers} is evaluated after it, in order and at the same
+     * instant. Each has its own version and sees the earlier ones. {@link #MAX_WRITE_BYTES} limits all together, and no follower may have a {@link Mutation.Increment}. Needs {@link
+     * ClusterVersion#V4}.
+     *
+     * @return the result of the first write, and if that was applied, those of {@code followers}
+     */
+    List<WriteResult> writeBatch(
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers);
+
+    /**
      * Returns the cluster version, which never decreases and may be a few seconds old. A caller may write a format only
      * if this is at least the version that introduced it. It must read every format that it knows, whatever this is.
      *

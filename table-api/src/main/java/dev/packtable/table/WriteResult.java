@@ -4,10 +4,13 @@ package dev.packtable.table;
 public sealed interface WriteResult {
     record Applied(long version) implements WriteResult {}
 
-    /** Nothing changed. {@code conditionIndex} is the index of the first condition that did not hold. */
+    /** Like {@link Applied}, for a write with a {@link Mutation.Increment}. {@code counterValue} is the result of the last one. */
+    record Incremented(long version, long counterValue) implements WriteResult {}
+
+    /** None of the write's mutations was applied. {@code conditionIndex} is the index of the first condition that did not hold. */
     record Conflict(int conditionIndex) implements WriteResult {}
 
     default boolean isApplied() {
-        return this instanceof Applied;
+        return !(this instanceof Conflict);
     }
 }

@@ -58,6 +58,66 @@ public abstract class MetadataTableContract {
     }
 
     @Test
+    protected void eachFollowerOfABatchHasItsOwnConditionsAndVersion() {
+        BatchedWrite creation = new BatchedWrite(
+                List.of(Condition.requireAbsent(copyFromUtf8("c")), Condition.requireAbsent(copyFromUtf8("b"))),
+                List.of(put("b", "1")),
+                List.of(put("conflict", "b")));
+        BatchedWrite last = new BatchedWrite(
+                List.of(),
+                List.of(put("c", "1"), new Mutation.PutInOutbox(partition, copyFromUtf8("mark"))),
+                List.of(put("conflict", "c")));
+
+        List<WriteResult> results =
+                table.writeBatch(partition, List.of(), List.of(put("a", "1")), List.of(creation, creation, last));
+
+        assertThat(readAllCells()).containsExactly("a=1", "b=1", "c=1", "conflict=b");
+        List<Long> versions = Stream.of("a", "b", "conflict", "c")
+                .map(key -> table.readCell(partition, copyFromUtf8(key))
+                        .orElseThrow()
+                        .version())
+                .toList();
+        assertThat(versions).isSorted().doesNotHaveDuplicates();
+        assertThat(results)
+                .containsExactly(
+                        new WriteResult.Applied(versions.get(0)),
+                        new WriteResult.Applied(versions.get(1)),
+                        new WriteResult.Conflict(1),
+                        new WriteResult.Applied(versions.get(3)));
+        assertThat(listOutboxesWithKey(partition)).hasSize(1);
+        assertThat(table.read(partition, List.of()).version()).isGreaterThanOrEqualTo(versions.getLast());
+        assertThat(applyMutations(put("d", "1"))).isGreaterThan(versions.getLast());
+    }
+
+    @Test
+    protected void conflictOfTheFirstWriteSkipsItsFollowers() {
+        BatchedWrite follower = new BatchedWrite(List.of(), List.of(put("b", "1")), List.of(put("c", "1")));
+
+        assertThat(table.writeBatch(
+                        partition,
+                        List.of(new Condition.VersionEquals(copyFromUtf8("a"), 1)),
+                        List.of(put("a", "1")),
+                        List.of(follower)))
+                .containsExactly(new WriteResult.Conflict(0));
+        assertThat(readAllCells()).isEmpty();
+    }
+
+    @Test
+    protected void incrementReturnsTheNewValueUntilTheBoundIsExceeded() {
+        ByteString key = copyFromUtf8("counter");
+        List<Condition> bound = List.of(new Condition.CounterAtMost(key, 10));
+        List<Mutation> increment = List.of(new Mutation.Increment(key, 5));
+        assertThat(table.write(partition, bound, increment)).isEqualTo(new WriteResult.Conflict(0));
+
+        assertThat(Stream.of(List.<Condition>of(), bound, bound)
+                        .map(conditions -> ((WriteResult.Incremented) table.write(partition, conditions, increment))
+                                .counterValue()))
+                .containsExactly(5L, 10L, 15L);
+        assertThat(table.write(partition, bound, increment)).isEqualTo(new WriteResult.Conflict(0));
+        assertThat(table.readCell(partition, key).orElseThrow().value()).isEqualTo(Counters.encodeValue(15));
+    }
+
+    @Test
     protected void partitionsAreSeparate() {
         applyMutations(put("a", "1"));
         for (int index = 0; index < 100; index++) {

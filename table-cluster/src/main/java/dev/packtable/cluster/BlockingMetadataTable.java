@@ -2,6 +2,7 @@ package dev.packtable.cluster;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -19,12 +20,19 @@ record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
         return TableClient.await(scheduler -> client.read(scheduler, partition, queries));
     }
 
-    /** An interrupt after the write has been sent leaves its outcome unknown, so it must not read as "not applied". */
     @Override
     public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+        return writeBatch(partition, conditions, mutations, List.of()).getFirst();
+    }
+
+    /** An interrupt after the write has been sent leaves its outcome unknown, so it must not read as "not applied". */
+    @Override
+    public List<WriteResult> writeBatch(
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
         boolean interruptedBefore = Thread.currentThread().isInterrupted();
         try {
-            return TableClient.await(scheduler -> client.write(scheduler, partition, conditions, mutations));
+            return TableClient.await(
+                    scheduler -> client.writeBatch(scheduler, partition, conditions, mutations, followers));
         } catch (UnavailableException e) {
             if (e.getCause() instanceof InterruptedException && !interruptedBefore) {
                 throw new UnknownOutcomeException("interrupted while the write was in flight", e);

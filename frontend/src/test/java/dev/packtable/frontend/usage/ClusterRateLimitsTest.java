@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.admission.RateLimits.Scope;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -242,6 +243,15 @@ final class ClusterRateLimitsTest {
             ReadResult result = delegate.read(partition, queries);
             readCellCount += result.cells().stream().mapToInt(List::size).sum();
             return result;
+        }
+
+        @Override
+        public List<WriteResult> writeBatch(
+                ByteString partition,
+                List<Condition> conditions,
+                List<Mutation> mutations,
+                List<BatchedWrite> followers) {
+            throw new UnsupportedOperationException("rate limits use no batch");
         }
 
         @Override

@@ -120,14 +120,22 @@ public final class ObjectIndex {
      * row, at least one gets the other's cell. {@code objects} maps the index of an ID to its object.
      */
     public List<IndexCell> writeCells(WriteId writeId, List<ObjectId> ids, IntFunction<NumberedObject> objects) {
+        List<IndexCell> otherCells = new ArrayList<>();
+        writeCells(writeId, ids, objects, (cell, _) -> otherCells.add(cell));
+        return otherCells;
+    }
+
+    /** Like the other {@code writeCells}, but passes each other cell to {@code visitor} with the index of its ID. */
+    public void writeCells(
+            WriteId writeId,
+            List<ObjectId> ids,
+            IntFunction<NumberedObject> objects,
+            ObjIntConsumer<IndexCell> visitor) {
         List<Cell> cells = new ArrayList<>(ids.size());
         for (int i = 0; i < ids.size(); i++) {
             cells.add(new Cell(new IndexCell(writeId, objects.apply(i)).toKey(ids.get(i)), EMPTY_VALUE));
         }
-        return table.writeAndReadRows(cells).stream()
-                .flatMap(List::stream)
-                .map(cell -> IndexCell.parse(writeId.pool(), cell.key()))
-                .toList();
+        visitRows(writeId.pool(), table.writeAndReadRows(cells), visitor);
     }
 
     /** Returns the number in every cell of {@code pool}, live or not. */
@@ -178,8 +186,14 @@ public final class ObjectIndex {
             Function<List<ByteString>, List<List<Cell>>> rowReader,
             ObjIntConsumer<IndexCell> visitor) {
         keysRead.increment(ids.size());
-        List<List<Cell>> rows = rowReader.apply(
-                ids.stream().map(id -> IndexCell.toRow(pool, id)).toList());
+        visitRows(
+                pool,
+                rowReader.apply(
+                        ids.stream().map(id -> IndexCell.toRow(pool, id)).toList()),
+                visitor);
+    }
+
+    private static void visitRows(PoolId pool, List<List<Cell>> rows, ObjIntConsumer<IndexCell> visitor) {
         for (int i = 0; i < rows.size(); i++) {
             for (Cell cell : rows.get(i)) {
                 visitor.accept(IndexCell.parse(pool, cell.key()), i);

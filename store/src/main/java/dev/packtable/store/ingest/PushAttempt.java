@@ -2,14 +2,18 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolTransaction;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.refs.RefOverlay;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.RarePath;
+import dev.packtable.table.ClusterVersion;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to apply a parsed push to one snapshot. Only its {@link Retry} passes anything on to the next. */
@@ -21,6 +25,7 @@ record PushAttempt(
         PushDefects defects,
         PushRequest request,
         SegmentStager stager,
+        PushBatcher batcher,
         PoolTransaction transaction,
         ProgressListener listener) {
     private static final int MAX_CACHED_TIP_COUNT = 32;
@@ -94,7 +99,48 @@ record PushAttempt(
         if (validated.commands().isEmpty()) {
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }
-        StagedPush staged = stager.stage(validated, progress);
+        StagedPush numbered = stager.assignNumbers(validated);
+        if (!isBatchable(numbered, retry)) {
+            return storeAndCommit(commands, numbered, progress);
+        }
+        return batcher.tryRunAlone(loader.getPoolId(), () -> storeAndCommit(commands, numbered, progress))
+                .orElseGet(() -> commitInBatch(commands, numbered));
+    }
+
+    /** A retry would find the index cells of its earlier attempt, and so be excluded from a batch. */
+    private boolean isBatchable(StagedPush push, Retry retry) {
+        return !stager.isStoredPack()
+                && services.metadata().isEnabled(ClusterVersion.V4)
+                && RefOverlay.canHold(services.runtime(), push.updates())
+                && push.newObjects()
+                        .map(objects -> retry.isFirst() && objects.isBatchable())
+                        .orElse(true);
+    }
+
+    private Result commitInBatch(CommandSet commands, StagedPush push) {
+        push.newObjects().ifPresent(NewObjects::checkForCollisionAttacks);
+        PoolWrite write = new PushCommitter(services, snapshot.state(), push, request).createWrite(/* refs= */ null);
+        BatchedPush batched = new BatchedPush(snapshot.getLoader(), write, push.newObjects());
+        commands.checkAccess();
+        RequestCancellation.checkCancelled();
+        return switch (batcher.commitInBatch(batched)) {
+            case COMMITTED -> finishCommitted(commands, push);
+            case CONFLICT -> {
+                services.runtime().recordPath(RarePath.PUSH_CONFLICT_IN_BATCH);
+                yield new Retry(commands, /* isFirst= */ false, push.withoutObjects(), null);
+            }
+            case EXCLUDED -> Retry.fromStart(commands, /* isFirst= */ false);
+        };
+    }
+
+    private Result finishCommitted(CommandSet commands, StagedPush push) {
+        push.newObjects().ifPresent(objects -> objects.cacheNumbers(snapshot.getLoader()));
+        return new Finished(new PushOutcome(commands.getResults(), snapshot.state(), push.hasDroppedHistory()));
+    }
+
+    private Result storeAndCommit(CommandSet commands, StagedPush numbered, ProgressListener progress) {
+        ObjectLoader loader = snapshot.getLoader();
+        StagedPush staged = stager.storeObjects(numbered, loader, progress);
         return staged.segment().stream().anyMatch(segment -> segment.hasDuplicates(loader))
                 ? Retry.fromStart(commands, /* isFirst= */ false)
                 : commit(commands, staged, null);
@@ -125,7 +171,7 @@ record PushAttempt(
         StagedRefs refs = committer.stageRefs(earlierRefs);
         commands.checkAccess();
         return committer.tryCommit(refs, transaction)
-                ? new Finished(new PushOutcome(commands.getResults(), snapshot.state(), staged.hasDroppedHistory()))
+                ? finishCommitted(commands, staged)
                 : new Retry(commands, /* isFirst= */ false, staged, refs);
     }
 }

@@ -44,6 +44,19 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
 
     /** Returns false after a conflict. {@code refs} is the result of {@link #stageRefs}. */
     boolean tryCommit(@Nullable StagedRefs refs, PoolTransaction transaction) {
+        PoolWrite write = createWrite(refs);
+        push.segment().ifPresent(segment -> segment.addTo(write, state.getLoader()));
+        if (!(refs == null ? write.tryCommit() : transaction.tryCommitPausingPushes(write, state.getId()))) {
+            return false;
+        }
+        push.segment()
+                .ifPresent(segment -> StagedSegment.countPublishedBytes(
+                        services.runtime(), segment.stored().record()));
+        return true;
+    }
+
+    /** Returns the write that publishes all but the segment. */
+    PoolWrite createWrite(@Nullable StagedRefs refs) {
         ObjectLoader loader = state.getLoader();
         PoolWrite write = state.startWrite().excludeFromGc(() -> push.computeReachable(loader));
         if (refs == null) {
@@ -58,16 +71,12 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
         chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
                 .ifPresent(changed -> SettingsChanges.addChange(write, state, changed));
         RefLog.append(services, write, state, push.commands(), request.subject());
-        push.segment().ifPresent(segment -> segment.addTo(write, loader));
+
         if (push.hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
         }
         checkPublishedRefs(refs);
-        if (!(refs == null ? write.tryCommit() : transaction.tryCommitPausingPushes(write, state.getId()))) {
-            return false;
-        }
-        push.segment().ifPresent(segment -> segment.onPublished(loader));
-        return true;
+        return write;
     }
 
     /** Returns {@code record} with a pushed branch as its default, if nobody has chosen one. */
@@ -93,12 +102,13 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
         RefTargetCheck.checkTargets(
                 state.getLoader(),
                 refs == null ? push.updates() : refs.updates(),
-                numbers ->
-                        push.segment().map(segment -> segment.findIds(numbers)).orElseGet(Int2ObjectMaps::emptyMap));
+                numbers -> push.newObjects()
+                        .map(objects -> objects.findIds(numbers))
+                        .orElseGet(Int2ObjectMaps::emptyMap));
         if (refs != null) {
             RoaringBitmap reachable = refs.readReachable();
-            push.segment()
-                    .map(StagedSegment::content)
+            push.newObjects()
+                    .map(NewObjects::content)
                     .ifPresent(content -> content.storedEntries().stream()
                             .forEach(entry -> reachable.remove(content.numbers().get(entry))));
             state.getLoader().checkLive(reachable);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs pushes: {@link PackIngester} once, and then one {@link PushAttempt} per snapshot of the pool, until one meets no
- * conflict. An attempt runs {@link PushValidator}, {@link SegmentStager} and {@link PushCommitter}. Thread-safe.
+ * conflict. An attempt runs {@link PushValidator}, {@link SegmentStager} and {@link PushCommitter}. In a busy pool,
+ * {@link PushBatcher} replaces the writes of the last two. Thread-safe.
  */
 public final class PushProcessor {
 
@@ -32,6 +33,7 @@ public final class PushProcessor {
     private final MemoryBudget memory;
     private final long maxPackBytes;
     private final SegmentStager stager;
+    private final PushBatcher batcher;
     private final UnaryOperator<RepositoryState> refresher;
 
     /** {@code refresher} reads the current state of a repository, which a detach may have moved to another pool. */
@@ -63,6 +65,7 @@ public final class PushProcessor {
         this.memory = memory;
         this.maxPackBytes = maxPackBytes;
         this.stager = stager;
+        batcher = new PushBatcher(services);
     }
 
     /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any size or defect. */
@@ -146,7 +149,16 @@ public final class PushProcessor {
             packIndex.getPack().setPool(snapshot.getLoader());
             defects.setState(snapshot.state());
             switch (new PushAttempt(
-                            services, snapshot, packIndex, bases, defects, request, stager, transaction, progress)
+                            services,
+                            snapshot,
+                            packIndex,
+                            bases,
+                            defects,
+                            request,
+                            stager,
+                            batcher,
+                            transaction,
+                            progress)
                     .run(retry.get())) {
                 case PushAttempt.Finished finished -> {
                     defects.listWarnings().forEach(progress::onWarning);

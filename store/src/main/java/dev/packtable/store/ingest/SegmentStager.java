@@ -2,12 +2,10 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.WriteId;
-import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
-import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.StoreServices;
@@ -17,12 +15,14 @@ import dev.packtable.store.runtime.Tasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects of a validated push, and stores their chunks and index cells. */
 record SegmentStager(StoreServices services, NumberAllocator numbers, boolean isStoredPack) {
-    StagedPush stage(ValidatedPush push, ProgressListener progress) {
+    /** Stores nothing. */
+    StagedPush assignNumbers(ValidatedPush push) {
         ObjectLoader loader = push.snapshot().getLoader();
         NumberedHistory history = NumberedHistory.compute(
                 services,
@@ -43,21 +43,28 @@ record SegmentStager(StoreServices services, NumberAllocator numbers, boolean is
                 updates,
                 history.getNodes(),
                 history.listSuperseded(),
-                history.createSegmentContent().map(content -> writeSegment(push, history, content, progress)));
+                history.createSegmentContent().map(content -> new NewObjects(push.packIndex(), history, content)),
+                Optional.empty());
     }
 
-    private StagedSegment writeSegment(
-            ValidatedPush push, NumberedHistory history, SegmentContent content, ProgressListener progress) {
-        ObjectLoader loader = push.snapshot().getLoader();
+    /** Returns {@code push} with its new objects in a segment of their own. */
+    StagedPush storeObjects(StagedPush push, ObjectLoader loader, ProgressListener progress) {
+        return push.newObjects()
+                .map(objects -> push.withSegment(writeSegment(objects, loader, progress)))
+                .orElse(push);
+    }
+
+    private StagedSegment writeSegment(NewObjects objects, ObjectLoader loader, ProgressListener progress) {
+        SegmentContent content = objects.content();
         WriteId writeId =
                 loader.getSnapshot().createWriteId(content.pack().getRuntime().getRandom());
         Map<WriteId, RoaringBitmap> competitors = new HashMap<>();
         var stored = new CompletableFuture<SegmentBuilder.Result>();
         Runnable segmentWrite = () -> stored.complete(SegmentBuilder.writeSegment(
                 services.metadata(), loader, services.chunks().createWriter(writeId), content, progress));
-        Runnable indexWrite = () -> writeIndexCells(services.index(), push, writeId, history, competitors);
-        Runnable collisionCheck = isStoredPack ? () -> {} : () -> checkForCollisionAttacks(content);
-        if (StagedSegment.isSmall(content)) {
+        Runnable indexWrite = () -> writeIndexCells(services.index(), objects, writeId, competitors);
+        Runnable collisionCheck = isStoredPack ? () -> {} : objects::checkForCollisionAttacks;
+        if (objects.isSmall()) {
             Parallel.runAll(content.pack().getRuntime(), segmentWrite, () -> {
                 collisionCheck.run();
                 indexWrite.run();
@@ -68,24 +75,13 @@ record SegmentStager(StoreServices services, NumberAllocator numbers, boolean is
                     indexWrite,
                     () -> Tasks.runBoth(content.pack().getRuntime(), segmentWrite, collisionCheck));
         }
-        return new StagedSegment(services.metadata(), writeId, content, stored.resultNow(), competitors);
-    }
-
-    /** Duplicates need no such check, since they are equal to objects that have passed it. */
-    private static void checkForCollisionAttacks(SegmentContent content) {
-        SpooledPack pack = content.pack();
-        pack.forEachContent(
-                content.storedEntries()::get,
-                (object, entry) -> CollisionDetector.checkObject(pack.getType(entry), object));
+        return new StagedSegment(services, writeId, stored.resultNow(), competitors);
     }
 
     private static void writeIndexCells(
-            ObjectIndex objectIndex,
-            ValidatedPush push,
-            WriteId writeId,
-            NumberedHistory history,
-            Map<WriteId, RoaringBitmap> competitors) {
-        push.packIndex().forEachIdBatch(history.getNumberedEntries(), (entries, ids) -> {
+            ObjectIndex objectIndex, NewObjects objects, WriteId writeId, Map<WriteId, RoaringBitmap> competitors) {
+        NumberedHistory history = objects.history();
+        objects.packIndex().forEachIdBatch(history.getNumberedEntries(), (entries, ids) -> {
             List<IndexCell> otherCells = objectIndex.writeCells(writeId, ids, i -> history.getObject(entries[i]));
             synchronized (competitors) {
                 for (IndexCell cell : otherCells) {

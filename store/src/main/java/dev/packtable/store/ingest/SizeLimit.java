@@ -23,7 +23,9 @@ record SizeLimit(StoreServices services, RepositoryState state, SpooledPack pack
                     commands,
                     push.updates(),
                     push.getGraph(state.getLoader()),
-                    push.segment().map(segment -> segment.content().numbers()).orElse(IntBuffer.allocate(0)));
+                    push.newObjects()
+                            .map(objects -> objects.content().numbers())
+                            .orElse(IntBuffer.allocate(0)));
         }
     }
 

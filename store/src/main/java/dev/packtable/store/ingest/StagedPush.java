@@ -19,7 +19,8 @@ import org.roaringbitmap.RoaringBitmap;
  * @param updates the new value of each ref of {@code commands}
  * @param nodes the new graph nodes by number
  * @param superseded the pool's lost objects that {@code segment} replaces
- * @param segment empty if the pool has every object
+ * @param newObjects empty if the pool has every object
+ * @param segment holds {@code newObjects}; empty until they are stored
  */
 record StagedPush(
         List<RefCommand> commands,
@@ -27,7 +28,19 @@ record StagedPush(
         List<RefEntry> updates,
         Int2ObjectFunction<GraphNode> nodes,
         RoaringBitmap superseded,
+        Optional<NewObjects> newObjects,
         Optional<StagedSegment> segment) {
+    StagedPush withSegment(StagedSegment stored) {
+        return new StagedPush(
+                commands, nonFastForwardRefs, updates, nodes, superseded, newObjects, Optional.of(stored));
+    }
+
+    /** Returns what is left to publish after a batch has published the objects. */
+    StagedPush withoutObjects() {
+        return new StagedPush(
+                commands, nonFastForwardRefs, updates, nodes, superseded, Optional.empty(), Optional.empty());
+    }
+
     Graph getGraph(ObjectLoader loader) {
         return new Graph(loader, nodes);
     }
@@ -49,8 +62,16 @@ record StagedPush(
 
     /** Returns whether the numbering is still valid in {@code loader}, and GC has removed nothing that it needs. */
     boolean isPublishable(ObjectLoader loader) {
-        return (loader.getDead().isEmpty() || !reachesDeadObject(loader))
+        return (newObjects.isPresent() || hasStoredTargets(loader))
+                && (loader.getDead().isEmpty() || !reachesDeadObject(loader))
                 && segment.stream().allMatch(staged -> staged.isPublishable(loader));
+    }
+
+    /** A tablet recovery can undo the batch that published them. */
+    private boolean hasStoredTargets(ObjectLoader loader) {
+        return updates.stream()
+                .allMatch(update ->
+                        update.isDeletion() || loader.isStored(update.record().getNumber()));
     }
 
     private boolean reachesDeadObject(ObjectLoader loader) {

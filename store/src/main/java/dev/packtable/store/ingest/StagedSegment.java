@@ -2,20 +2,17 @@ package dev.packtable.store.ingest;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.WriteId;
-import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentBuilder;
-import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.runtime.RarePath;
-import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.Condition;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.packtable.table.KeyRange;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -28,35 +25,18 @@ import org.roaringbitmap.RoaringBitmap;
  * @param competitors the numbers that other writers gave to this segment's objects
  */
 record StagedSegment(
-        PoolMetadata metadata,
+        StoreServices services,
         WriteId writeId,
-        SegmentContent content,
+
         SegmentBuilder.Result stored,
         Map<WriteId, RoaringBitmap> competitors) {
-
-    static boolean isSmall(SegmentContent content) {
-        return !content.pack()
-                .getRuntime()
-                .exceeds(
-                        Threshold.SMALL_SEGMENT_OBJECT_COUNT,
-                        content.storedEntries().cardinality());
-    }
-
-    /** Returns the IDs of those of {@code numbers} that this segment holds. */
-    Int2ObjectMap<ObjectId> findIds(RoaringBitmap numbers) {
-        Int2ObjectMap<ObjectId> ids = new Int2ObjectOpenHashMap<>();
-        content.storedEntries().stream()
-                .filter(entry -> numbers.contains(content.numbers().get(entry)))
-                .forEach(entry ->
-                        ids.put(content.numbers().get(entry), content.pack().getId(entry)));
-        return ids;
-    }
 
     /** Returns whether the segment can still be published, after a conflict. */
     boolean isPublishable(ObjectLoader loader) {
 
         return writeId.startVersion() >= loader.getManifest().getControl().getWriteFloor()
-                && metadata.read(loader.getPoolId(), PoolCell.SEGMENT_FENCE.createQuery(writeId.nonce()))
+                && services.metadata()
+                        .read(loader.getPoolId(), PoolCell.SEGMENT_FENCE.createQuery(writeId.nonce()))
                         .listAll()
                         .isEmpty()
                 && !RoaringBitmap.intersects(loader.getDead(), stored.externalBases())
@@ -69,31 +49,25 @@ record StagedSegment(
     }
 
     void addTo(PoolWrite write, ObjectLoader loader) {
-        write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(writeId.nonce())))
-                .add(PoolCell.PUSHED_SEGMENT.createPut(stored.record(), writeId.nonce()));
+        addPublication(write, writeId, stored.record());
         competitors.forEach((competitor, numbers) -> {
             if (!RoaringBitmap.andNot(numbers, loader.getDead()).isEmpty()) {
-                content.pack().getRuntime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
-                write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
+                services.runtime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
+                // A batch that was published before this snapshot has excluded the push with these numbers.
+                write.requireNoneNewer(KeyRange.ofKey(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
                         .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
                         .put(PoolCell.SEGMENT_FENCE.getKey(competitor.nonce()), ByteString.EMPTY);
             }
         });
     }
 
-    /** Caches the numbers of a published segment, which the next push to the same branch will look up. */
-    void onPublished(ObjectLoader loader) {
-        content.pack()
-                .getRuntime()
-                .getMetrics()
-                .counter("packtable.pushed.segment.bytes")
-                .increment((double) stored.record().getStoredBytes());
-        if (isSmall(content)) {
-            content.storedEntries().stream()
-                    .forEach(entry -> loader.cacheNumber(
-                            content.pack().getId(entry),
-                            new NumberedObject(
-                                    content.numbers().get(entry), content.pack().getType(entry))));
-        }
+    /** Makes {@code write} publish {@code record}, unless a competitor has fenced it. */
+    static void addPublication(PoolWrite write, WriteId writeId, SegmentRecord record) {
+        write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(writeId.nonce())))
+                .add(PoolCell.PUSHED_SEGMENT.createPut(record, writeId.nonce()));
+    }
+
+    static void countPublishedBytes(StoreRuntime runtime, SegmentRecord record) {
+        runtime.getMetrics().counter("packtable.pushed.segment.bytes").increment((double) record.getStoredBytes());
     }
 }

@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Stores one segment, laid out by repository, tip tree membership, type and delta chain. Not thread-safe. */
@@ -42,15 +43,19 @@ public final class SegmentBuilder {
     private final SegmentContent content;
     private final SpooledPack pack;
     private final DeltaPlan deltas;
-    private final SegmentWriter writer;
+    private final EntrySink sink;
     private long payloadBytes;
 
-    private SegmentBuilder(ObjectLoader loader, SegmentWriter writer, SegmentContent content) {
+    /** Receives the entries in stored order. */
+    private interface EntrySink {
+        void addEntry(int entry, int payloadBytes, Consumer<SegmentWriter> appender);
+    }
 
+    private SegmentBuilder(ObjectLoader loader, SegmentContent content, EntrySink sink) {
         this.content = content;
         pack = content.pack();
         deltas = new DeltaPlan(loader, content);
-        this.writer = writer;
+        this.sink = sink;
     }
 
     /** Returns once all chunks of the segment are durable. */
@@ -79,10 +84,26 @@ public final class SegmentBuilder {
     /** Writes the entries of {@code content}, without its graph nodes. */
     public static void appendEntries(
             ObjectLoader loader, SegmentWriter writer, SegmentContent content, ProgressListener progress) {
-        new SegmentBuilder(loader, writer, content).write(progress);
+        new SegmentBuilder(loader, content, (_, _, appender) -> appender.accept(writer))
+                .write(progress, writer::finishGroup);
     }
 
-    private void write(ProgressListener listener) {
+    /** Encodes the entries of a small push without a tip tree, for a segment that it shares with others. */
+    public static EncodedEntries encodeEntries(ObjectLoader loader, SegmentContent content) {
+        EncodedEntries entries = new EncodedEntries();
+        new SegmentBuilder(
+                        loader,
+                        content,
+                        (entry, payloadBytes, appender) -> entries.addEntry(
+                                ((long) content.groups().applyAsInt(entry) << 3)
+                                        | content.pack().getType(entry),
+                                payloadBytes,
+                                appender))
+                .write(ProgressListener.NONE, () -> {});
+        return entries;
+    }
+
+    private void write(ProgressListener listener, Runnable groupFinisher) {
         IntBuffer order = computeOrder();
         ProgressCounter progress = new ProgressCounter(listener, "Storing objects", order.limit());
         for (int start = 0; start < order.limit(); ) {
@@ -99,7 +120,7 @@ public final class SegmentBuilder {
             for (; start < end; start++) {
                 int entry = order.get(start);
                 if (start > 0 && getGroupKey(entry) != getGroupKey(order.get(start - 1))) {
-                    writer.finishGroup();
+                    groupFinisher.run();
                 }
                 addEntry(entry, isCopied(entry) ? getSpooledEntry(entry) : reencoded.next());
                 progress.increment();
@@ -199,11 +220,14 @@ public final class SegmentBuilder {
                 content.groups().applyAsInt(entry),
                 baseKey == NO_BASE ? 0 : deltas.getDepth(entry),
                 pack.getType(entry));
-        writer.addObject(
-                info,
-                content.isInTipTree(entry),
-                new DeltaSource.Entry(content.getNumber(baseKey), encoded.payload()),
-                () -> deltas.getBaseId(entry));
+        sink.addEntry(
+                entry,
+                encoded.payload().deflated().remaining(),
+                writer -> writer.addObject(
+                        info,
+                        content.isInTipTree(entry),
+                        new DeltaSource.Entry(content.getNumber(baseKey), encoded.payload()),
+                        () -> deltas.getBaseId(entry)));
     }
 
     /** Returns once all chunks are durable. {@code nodes} and {@code superseded} are those of all appended entries. */

@@ -2,6 +2,7 @@ package dev.packtable.store.pool;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
@@ -9,12 +10,14 @@ import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -95,12 +98,15 @@ public final class NumberAllocator {
         if (block.getRemainingCount() < count) {
             int size = count + block.nextSize;
             try {
-                block.next = reserveBlock(pool, size);
+                int start = reserveBlock(pool, size);
+                // Without another allocator in between, the rest of the previous block stays in use.
+                block.next = start == block.end ? block.next : start;
+                block.end = start + size;
             } catch (UnavailableException e) {
                 block.failureCount.incrementAndGet();
                 throw e;
             }
-            block.end = block.next + size;
+
             block.nextSize = Math.min(MAX_BLOCK_SIZE, 2 * block.nextSize);
         }
     }
@@ -112,6 +118,29 @@ public final class NumberAllocator {
     }
 
     private int reserveBlock(PoolId pool, int size) {
+        ByteString key = PoolCell.NEXT_NUMBER.getKey();
+        if (services.metadata().isEnabled(ClusterVersion.V4)
+                && writeCounter(
+                                pool,
+                                new Condition.CounterAtMost(key, MAX_NUMBER - size),
+                                new Mutation.Increment(key, size))
+                        instanceof WriteResult.Incremented incremented) {
+            return (int) (incremented.counterValue() - size);
+        }
+        return compareAndSwapCounter(pool, size);
+    }
+
+    private WriteResult writeCounter(PoolId pool, Condition condition, Mutation update) {
+        try {
+            return services.metadata().write(pool, List.of(condition), List.of(update));
+        } catch (UnknownOutcomeException e) {
+            // At worst the block is wasted. The push itself has certainly not been applied.
+            throw new UnavailableException("cannot allocate object numbers", e);
+        }
+    }
+
+    /** Covers what an increment does not: a deleted, recovered or exhausted pool, and cluster versions below 4. */
+    private int compareAndSwapCounter(PoolId pool, int size) {
         return PoolTransaction.call(services.runtime(), "allocating object numbers", _ -> {
             PoolCells read = services.metadata().read(pool, PoolCell.NEXT_NUMBER.createQuery());
             VersionedCell cell = read.find(PoolCell.NEXT_NUMBER)
@@ -125,17 +154,10 @@ public final class NumberAllocator {
                 throw new InvalidRequestException(
                         "pool " + pool + " has used its " + MAX_NUMBER + " object numbers; detach the repository");
             }
-            Mutation update = PoolCell.NEXT_NUMBER.createPut(start + size);
-            try {
-                return services.metadata()
-                                .write(pool, List.of(Condition.requireUnchanged(cell)), List.of(update))
-                                .isApplied()
-                        ? Optional.of((int) start)
-                        : Optional.empty();
-            } catch (UnknownOutcomeException e) {
-                // At worst the block is wasted. The push itself has certainly not been applied.
-                throw new UnavailableException("cannot allocate object numbers", e);
-            }
+            return writeCounter(pool, Condition.requireUnchanged(cell), PoolCell.NEXT_NUMBER.createPut(start + size))
+                            .isApplied()
+                    ? Optional.of((int) start)
+                    : Optional.empty();
         });
     }
 

@@ -7,6 +7,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -63,6 +64,12 @@ public final class PoolMetadata {
                     "one write can publish only one pushed segment, since its version is that segment's rank");
         }
         return table.write(pool.toBytes(), conditions, mutations);
+    }
+
+    /** See {@link MetadataTable#writeBatch}. */
+    List<WriteResult> writeBatch(
+            PoolId pool, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
+        return table.writeBatch(pool.toBytes(), conditions, mutations, followers);
     }
 
     /**

@@ -3,9 +3,11 @@ package dev.packtable.store.pool;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.runtime.RarePath;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ public final class PoolWrite {
     final PoolSnapshot snapshot;
     private final List<Condition> conditions = new ArrayList<>();
     private final List<Mutation> mutations = new ArrayList<>();
+    private final List<Mutation> gcExclusions = new ArrayList<>();
 
     /** Starts a write that applies only if the control cell is still that of {@code snapshot}. */
     public PoolWrite(StoreServices services, PoolSnapshot snapshot) {
@@ -57,8 +60,9 @@ public final class PoolWrite {
                     reachable.get(), new ObjectLoader(services, snapshot).readBitmap(control.getGcCandidates()));
             if (!excluded.isEmpty()) {
                 services.runtime().recordPath(RarePath.EXCLUSION_FROM_GC);
-                add(PoolCell.GC_EXCLUSION.createPut(
+                gcExclusions.add(PoolCell.GC_EXCLUSION.createPut(
                         excluded, services.runtime().getRandom().nextLong()));
+                add(gcExclusions.getLast());
             }
         }
         return this;
@@ -78,5 +82,23 @@ public final class PoolWrite {
     public boolean tryCommit() {
 
         return services.metadata().write(snapshot.id(), conditions, mutations).isApplied();
+    }
+
+    /** See {@link dev.packtable.table.MetadataTable#writeBatch}. */
+    public List<WriteResult> commitBatch(List<BatchedWrite> followers) {
+        return services.metadata().writeBatch(snapshot.id(), conditions, mutations, followers);
+    }
+
+    /**
+     * Returns this write as a follower of a batch. If it {@code hasObjects} in the batch's segment, those are live even after its
+     * conflict. GC must then keep what they refer to, and later remove them.
+     */
+    public BatchedWrite toBatchedWrite(boolean hasObjects) {
+        List<Mutation> conflictMutations = new ArrayList<>();
+        if (hasObjects) {
+            conflictMutations.addAll(gcExclusions);
+            conflictMutations.add(PoolCell.GARBAGE.createPut(ByteString.EMPTY));
+        }
+        return new BatchedWrite(conditions, mutations, conflictMutations);
     }
 }

@@ -58,6 +58,16 @@ public final class Tasks {
         join(runtime, future, _ -> {});
     }
 
+    /** Returns whether {@code future} completed within {@code timeout}. An interrupt ends the wait, and stays set. */
+    public static boolean join(StoreRuntime runtime, CompletableFuture<?> future, Duration timeout) {
+        try {
+            return runtime.await(future, timeout);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return future.isDone();
+        }
+    }
+
     public static void sleep(StoreRuntime runtime, Duration duration) {
         awaitCompletion(runtime, new CompletableFuture<>(), duration);
     }

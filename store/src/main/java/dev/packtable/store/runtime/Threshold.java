@@ -26,6 +26,10 @@ public enum Threshold {
     INDEX_LOOKUP_OBJECT_COUNT(2048),
     /** A larger pushed segment is written on platform threads, and its numbers are not cached. */
     SMALL_SEGMENT_OBJECT_COUNT(1024),
+    /** A push with a larger pack writes a segment of its own. */
+    BATCHED_PUSH_BYTES(256 << 10),
+    /** The lone pushes and batches that a process commits to one pool at once. Further pushes wait for a batch. */
+    POOL_WRITER_COUNT(2),
     /** Workers search a pack of more objects for zlib streams ahead of its reader. */
     SERIAL_SCAN_OBJECT_COUNT(9_999),
     /** A push of more new objects is laid out for depth-1 clones. A smaller one's deltas suit the next fetches. */

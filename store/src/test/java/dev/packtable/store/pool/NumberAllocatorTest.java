@@ -15,12 +15,12 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.RangeQuery;
-import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,7 +95,7 @@ class NumberAllocatorTest {
             @Override
             @SuppressWarnings(
                     "UnsynchronizedOverridesSynchronized") // it reads no state, and must block several threads
-            public ReadResult read(ByteString partition, List<RangeQuery> queries) {
+            public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
                 callCount.incrementAndGet();
                 timeouts.acquireUninterruptibly();
                 throw new UnavailableException("no quorum");

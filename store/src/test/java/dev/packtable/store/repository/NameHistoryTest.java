@@ -11,6 +11,7 @@ import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
 import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -230,6 +231,16 @@ final class NameHistoryTest {
         public ReadResult read(ByteString partition, List<RangeQuery> queries) {
             beforeCall.run();
             return metadata.read(partition, queries);
+        }
+
+        @Override
+        public List<WriteResult> writeBatch(
+                ByteString partition,
+                List<Condition> conditions,
+                List<Mutation> mutations,
+                List<BatchedWrite> followers) {
+            beforeCall.run();
+            return metadata.writeBatch(partition, conditions, mutations, followers);
         }
 
         @Override

@@ -9,6 +9,8 @@ enum Focus {
     NAMES,
     DETACH,
     REFS,
+    /** Bursts of small pushes, which share batches, refs and new objects. */
+    BATCHES,
     /** Requests name objects that only another member of the pool reaches. */
     ISOLATION
 }

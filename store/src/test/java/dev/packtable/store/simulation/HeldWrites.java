@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +25,8 @@ final class HeldWrites {
         this.scheduler = scheduler;
     }
 
-    WriteResult holdWrite(
-            ByteString partition, List<Condition> conditions, Supplier<WriteResult> write, Duration timeout) {
-        CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    <T> T holdWrite(ByteString partition, List<Condition> conditions, Supplier<T> write, Duration timeout) {
+        CompletableFuture<T> result = new CompletableFuture<>();
         HeldWrite held = new HeldWrite(
                 partition,
                 conditions.stream().flatMap(HeldWrites::listRanges).toList(),
@@ -58,6 +56,7 @@ final class HeldWrites {
     private static boolean affects(Mutation mutation, KeyRange range) {
         return switch (mutation) {
             case Mutation.Put put -> range.contains(put.key());
+            case Mutation.Increment increment -> range.contains(increment.key());
             case Mutation.PutInOutbox _ -> false;
             case Mutation.Delete delete -> delete.range().contains(range.start());
         };
@@ -67,6 +66,7 @@ final class HeldWrites {
         return switch (condition) {
             case Condition.VersionEquals equals -> Stream.of(KeyRange.ofKey(equals.key()));
             case Condition.NoneNewer noneNewer -> Stream.of(noneNewer.range());
+            case Condition.CounterAtMost counter -> Stream.of(KeyRange.ofKey(counter.key()));
             case Condition.SameGeneration _ -> Stream.empty();
         };
     }

@@ -18,6 +18,7 @@ import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -209,6 +210,15 @@ final class Model {
         public ReadResult read(ByteString partition, List<RangeQuery> queries) {
             readPartitions.add(partition);
             return storage.read(partition, queries);
+        }
+
+        @Override
+        public List<WriteResult> writeBatch(
+                ByteString partition,
+                List<Condition> conditions,
+                List<Mutation> mutations,
+                List<BatchedWrite> followers) {
+            throw new Violation("reading a repository wrote " + followers, null);
         }
 
         @Override

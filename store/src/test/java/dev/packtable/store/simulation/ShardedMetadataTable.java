@@ -1,6 +1,7 @@
 package dev.packtable.store.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -28,6 +29,12 @@ final class ShardedMetadataTable implements MetadataTable {
     @Override
     public ReadResult read(ByteString partition, List<RangeQuery> queries) {
         return getTablet(partition).read(partition, queries);
+    }
+
+    @Override
+    public List<WriteResult> writeBatch(
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
+        return getTablet(partition).writeBatch(partition, conditions, mutations, followers);
     }
 
     @Override

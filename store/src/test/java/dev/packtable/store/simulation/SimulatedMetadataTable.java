@@ -1,7 +1,15 @@
 package dev.packtable.store.simulation;
 
+import static dev.packtable.store.simulation.Violation.checkInvariant;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.proto.RefLogRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.BatchedWrite;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -9,14 +17,23 @@ import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.WriteResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds latency and every failure that the contract of {@link MetadataTable} allows to {@code storage}. */
 record SimulatedMetadataTable(
-        MetadataTable storage, Scheduler scheduler, FaultInjector faults, HeldWrites heldWrites, WriteListener listener)
+        MetadataTable storage,
+        Scheduler scheduler,
+        FaultInjector faults,
+        HeldWrites heldWrites,
+        WriteListener listener,
+        Function<String, Operation> operationsByLabel,
+        Function<StoredValue, ByteString> valueReader)
         implements MetadataTable {
     interface WriteListener {
         void onWrite(ByteString partition, List<ByteString> keys, @Nullable Operation writer);
@@ -36,20 +53,87 @@ record SimulatedMetadataTable(
 
     @Override
     public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
-        List<ByteString> keys = mutations.stream()
+        SimulatedThread writer = scheduler.getRunningThread();
+        return sendWrite(
+                partition,
+                conditions,
+                mutations,
+                () -> applyWrite(partition, conditions, mutations, writer, writer.operation));
+    }
+
+    /** No other thread runs between the writes, and the invariants are checked after each. */
+    @Override
+    public List<WriteResult> writeBatch(
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
+        checkInvariant(storage.isEnabled(ClusterVersion.V4), "a batch was sent before cluster version 4");
+        SimulatedThread writer = scheduler.getRunningThread();
+        return sendWrite(
+                partition,
+                Stream.concat(
+                                conditions.stream(),
+                                followers.stream().flatMap(follower -> follower.conditions().stream()))
+                        .toList(),
+                Stream.concat(mutations.stream(), followers.stream().flatMap(follower -> follower.mutations().stream()))
+                        .toList(),
+                () -> {
+                    List<WriteResult> results =
+                            new ArrayList<>(List.of(applyWrite(partition, conditions, mutations, writer, null)));
+                    for (BatchedWrite follower : results.getFirst().isApplied() ? followers : List.<BatchedWrite>of()) {
+                        results.add(applyWrite(
+                                partition, follower.conditions(), follower.mutations(), writer, findPush(follower)));
+                        if (!results.getLast().isApplied()) {
+                            var _ = applyWrite(partition, List.of(), follower.conflictMutations(), writer, null);
+                        }
+                    }
+                    return results;
+                });
+    }
+
+    /** The subject of a push's ref log record is the label of its operation. */
+    private Operation findPush(BatchedWrite write) {
+        return operationsByLabel.apply(write.mutations().stream()
+                .flatMap(
+                        mutation -> mutation instanceof Mutation.Put put ? findLogRecord(put).stream() : Stream.empty())
+                .findFirst()
+                .orElseThrow()
+                .getSubject());
+    }
+
+    private Optional<RefLogRecord> findLogRecord(Mutation.Put put) {
+        if (put.key().startsWith(PoolCell.LARGE_REF_LOG.getKey())) {
+            return Optional.of(Codecs.parseRecord(
+                    RefLogRecord.parser(), valueReader.apply(Codecs.parseRecord(StoredValue.parser(), put.value()))));
+        }
+        return put.key().startsWith(PoolCell.REF_LOG.getKey())
+                ? Optional.of(Codecs.parseRecord(RefLogRecord.parser(), put.value()))
+                : Optional.empty();
+    }
+
+    private WriteResult applyWrite(
+            ByteString partition,
+            List<Condition> conditions,
+            List<Mutation> mutations,
+            SimulatedThread writer,
+            @Nullable Operation operation) {
+        List<ByteString> keys = listFirstKeys(mutations);
+        WriteResult result = storage.write(partition, conditions, mutations);
+        scheduler.recordEvent(() -> describeCall("write", partition, keys) + " in " + formatPartition(partition)
+                + " by t" + writer.id + ": " + result);
+        if (result.isApplied()) {
+            listener.onWrite(partition, keys, operation);
+        }
+        return result;
+    }
+
+    private static List<ByteString> listFirstKeys(List<Mutation> mutations) {
+        return mutations.stream()
                 .flatMap(mutation -> findFirstKey(mutation).stream())
                 .toList();
-        String callSite = describeCall("write", partition, keys);
-        SimulatedThread writer = scheduler.getRunningThread();
-        Supplier<WriteResult> write = () -> {
-            WriteResult result = storage.write(partition, conditions, mutations);
-            scheduler.recordEvent(
-                    () -> callSite + " in " + formatPartition(partition) + " by t" + writer.id + ": " + result);
-            if (result.isApplied()) {
-                listener.onWrite(partition, keys, writer.operation);
-            }
-            return result;
-        };
+    }
+
+    private <T> T sendWrite(
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, Supplier<T> write) {
+        String callSite = describeCall("write", partition, listFirstKeys(mutations));
         faults.simulateRequest(callSite);
         if (faults.shouldInject(Fault.HELD_WRITE, callSite)) {
             return heldWrites.holdWrite(partition, conditions, write, faults.nextPause());
@@ -105,6 +189,7 @@ record SimulatedMetadataTable(
     private static Optional<ByteString> findFirstKey(Mutation mutation) {
         return switch (mutation) {
             case Mutation.Put put -> Optional.of(put.key());
+            case Mutation.Increment increment -> Optional.of(increment.key());
             case Mutation.PutInOutbox _ -> Optional.empty();
             case Mutation.Delete delete -> Optional.of(delete.range().start());
         };

@@ -56,6 +56,8 @@ final class Simulation {
     private final Workload workload;
     private final List<Frontend> frontends = new ArrayList<>();
 
+    private final List<Operation> operations = new ArrayList<>();
+
     private int processCount;
 
     Simulation(long seed, Path scratchDirectory, @Nullable Consumer<String> trace, Coverage coverage) {
@@ -74,7 +76,9 @@ final class Simulation {
         thresholds = SimulatedRuntime.createThresholds(random);
         metadata = new ShardedMetadataTable(
                 random.nextLogUniform(1, 8),
-                random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
+                focus == Focus.BATCHES
+                        ? VersionRange.SUPPORTED.max()
+                        : random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
         Tables storage = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
         ObjectGraph graph = new ObjectGraph(random);
         List<RepositoryName> names = IntStream.range(0, random.nextInt(focus == Focus.ISOLATION ? 3 : 2, 6))
@@ -89,7 +93,13 @@ final class Simulation {
                 new SimulatedContentTable(
                         "index", storage.objectIndex(), scheduler, random, faults, checker::onIndexDelete),
                 new SimulatedMetadataTable(
-                        metadata, scheduler, faults, new HeldWrites(scheduler), checker::onMetadataWrite));
+                        metadata,
+                        scheduler,
+                        faults,
+                        new HeldWrites(scheduler),
+                        checker::onMetadataWrite,
+                        this::getOperation,
+                        checker::readValue));
         context = new ClientContext(
                 scheduler,
                 random,
@@ -148,7 +158,7 @@ final class Simulation {
     /** A client waits for its operations, but not for long, so that others go on while one is paused. */
     private void runClients() {
         int clientCount = random.nextInt(1, 5);
-        int roundCount = random.nextInt(30, 70) / clientCount;
+        int roundCount = random.nextInt(30, 70) / clientCount / (focus == Focus.BATCHES ? 2 : 1);
         int maxIdleMillis = random.nextLogUniform(10, 2000);
         Duration timeout = random.nextDuration(300, 5000);
         List<SimulatedThread> requests = new ArrayList<>();
@@ -218,7 +228,15 @@ final class Simulation {
         }
     }
 
+    private Operation getOperation(String label) {
+        return operations.reversed().stream()
+                .filter(operation -> operation.getLabel().equals(label))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private SimulatedThread startOperation(Operation operation) {
+        operations.add(operation);
         restartCrashedFrontends();
         Frontend frontend = random.selectOne(frontends);
         return scheduler.startThread(

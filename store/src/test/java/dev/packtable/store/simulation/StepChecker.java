@@ -7,12 +7,14 @@ import dev.packtable.store.MemoryPool;
 import dev.packtable.store.RequestContext;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.ScratchSpace;
@@ -36,6 +38,7 @@ final class StepChecker {
     private final Model model;
     private final EventConsumer events;
     private final ContentTable chunks;
+    private final ChunkStore chunkStore;
     private final Duration gracePeriod;
     private final Function<PoolId, PoolChecker> checkerFactory;
     private final Map<PoolId, PoolChecker> poolCheckers = new HashMap<>();
@@ -66,7 +69,12 @@ final class StepChecker {
                 StoreCaches.create(runtime, options.cacheBytes()),
                 new ScratchSpace(options.scratchDirectory(), runtime),
                 ObjectHasher.SHA_1);
+        chunkStore = services.chunks();
         checkerFactory = pool -> new PoolChecker(pool, services, storage, graph, model);
+    }
+
+    ByteString readValue(StoredValue value) {
+        return chunkStore.readValue(value);
     }
 
     PoolChecker getPoolChecker(PoolId pool) {

@@ -40,6 +40,7 @@ final class Workload {
             case GC -> addGcGenerators();
             case NAMES -> addNameGenerators();
             case DETACH -> addDetachGenerators();
+            case BATCHES -> addBatchGenerators();
             case REFS -> addRefGenerators();
             case ISOLATION -> addIsolationGenerators();
         }
@@ -123,6 +124,18 @@ final class Workload {
         addGenerator(1, this::createRead);
     }
 
+    private void addBatchGenerators() {
+        addGroupGenerator(8, this::createPushBurst);
+        addGenerator(2, this::createDeletionPush);
+        addGenerator(2, () -> createMaintenance(MaintenanceTask.GC));
+        addGenerator(1, () -> createMaintenance(MaintenanceTask.COMPACT));
+        addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
+        addGenerator(2, this::createFetch);
+        addGenerator(1, this::createFork);
+        addGenerator(1, this::createSettingsUpdate);
+        addGenerator(1, this::createDeletion);
+    }
+
     private void addIsolationGenerators() {
         addGenerator(3, this::createMixedPush);
         addGenerator(8, () -> createPush(PushOperation.Kind.INCOMPLETE_PACK, 0.6, pushes::createForeignCommands));
@@ -171,6 +184,27 @@ final class Workload {
         return Stream.generate(() -> createPush(
                         PushOperation.Kind.COMPLETE_PACK, 0, (state, _) -> pushes.createBulkCommands(state, commit)))
                 .limit(random.nextInt(1, 4))
+                .toList();
+    }
+
+    /** Some of the pushes update the same ref, or have the same new commit. */
+    private List<Operation> createPushBurst() {
+        ModelObject sharedCommit = pushes.createTip();
+        return Stream.generate(() -> random.nextBoolean(0.2)
+                        ? createMixedPush()
+                        : createPush(
+                                PushOperation.Kind.COMPLETE_PACK,
+                                0,
+                                (state, _) -> List.of(PushGenerator.createCommand(
+                                        state,
+                                        "refs/tags/burst" + random.nextInt(6),
+                                        (random.nextBoolean(0.2)
+                                                        ? sharedCommit
+                                                        : pushes.extendHistory(context.graph()
+                                                                .listCommits()
+                                                                .getFirst()))
+                                                .id))))
+                .limit(random.nextInt(4, 10))
                 .toList();
     }
 

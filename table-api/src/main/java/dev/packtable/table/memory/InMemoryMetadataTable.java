@@ -1,8 +1,10 @@
 package dev.packtable.table.memory;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
+import dev.packtable.table.Counters;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -56,16 +58,38 @@ public class InMemoryMetadataTable implements MetadataTable {
             }
         }
         version++;
+        WriteResult result = new WriteResult.Applied(version);
         for (Mutation mutation : mutations) {
             switch (mutation) {
                 case Mutation.Put put -> cells.put(put.key(), new VersionedCell(put.key(), put.value(), version));
                 case Mutation.PutInOutbox put ->
                     getCells(outbox).put(put.key(), new VersionedCell(put.key(), put.value(), version));
+                case Mutation.Increment(ByteString key, long amount) -> {
+                    VersionedCell cell = cells.get(key);
+                    long value = (cell == null ? 0 : Counters.decodeValue(cell.value())) + amount;
+                    cells.put(key, new VersionedCell(key, Counters.encodeValue(value), version));
+                    result = new WriteResult.Incremented(version, value);
+                }
                 case Mutation.Delete delete ->
                     delete.range().selectFrom(cells).values().removeIf(cell -> cell.version() <= delete.maxVersion());
             }
         }
-        return new WriteResult.Applied(version);
+        return result;
+    }
+
+    @Override
+    public synchronized List<WriteResult> writeBatch(
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
+        List<WriteResult> results = new ArrayList<>(List.of(write(partition, conditions, mutations)));
+        if (results.getFirst().isApplied()) {
+            for (BatchedWrite follower : followers) {
+                results.add(write(partition, follower.conditions(), follower.mutations()));
+                if (!results.getLast().isApplied()) {
+                    write(partition, List.of(), follower.conflictMutations());
+                }
+            }
+        }
+        return results;
     }
 
     @Override
@@ -104,6 +128,10 @@ public class InMemoryMetadataTable implements MetadataTable {
             }
             case Condition.NoneNewer bound ->
                 bound.range().selectFrom(cells).values().stream().allMatch(cell -> cell.version() <= bound.version());
+            case Condition.CounterAtMost bound -> {
+                VersionedCell cell = cells.get(bound.key());
+                yield cell != null && Counters.isAtMost(cell.value(), cell.version(), version, bound.maxValue());
+            }
             case Condition.SameGeneration expected ->
                 MetadataTable.getGeneration(expected.version()) == MetadataTable.getGeneration(version);
         };

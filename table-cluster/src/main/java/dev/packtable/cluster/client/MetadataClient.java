@@ -12,6 +12,7 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -113,22 +114,33 @@ public final class MetadataClient {
 
     public CompletableFuture<WriteResult> write(
             Scheduler scheduler, ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+        return writeBatch(scheduler, partition, conditions, mutations, List.of())
+                .thenApply(List::getFirst);
+    }
+
+    public CompletableFuture<List<WriteResult>> writeBatch(
+            Scheduler scheduler,
+            ByteString partition,
+            List<Condition> conditions,
+            List<Mutation> mutations,
+            List<BatchedWrite> followers) {
         ByteString idempotencyId = ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(clientId)
                 .putLong(cluster.createId())
                 .array());
-        MetadataWrite.Builder write =
-                MetadataCodec.encodeWrite(partition, conditions, mutations).setIdempotencyId(idempotencyId);
+        MetadataWrite.Builder write = MetadataCodec.encodeWrite(partition, conditions, mutations, followers)
+                .setIdempotencyId(idempotencyId);
         Deadline deadline = cluster.startDeadline(scheduler);
         return openSession(deadline, partition).thenCompose(session -> {
-            if (mutations.stream().anyMatch(Mutation.PutInOutbox.class::isInstance)) {
+            if (MetadataCodec.streamMutations(mutations, followers).anyMatch(Mutation.PutInOutbox.class::isInstance)) {
                 write.setOutboxPartition(TabletMap.getOutboxPartition(session.groupId()));
             }
             return submit(session, write, deadline);
         });
     }
 
-    private CompletableFuture<WriteResult> submit(Session session, MetadataWrite.Builder write, Deadline deadline) {
+    private CompletableFuture<List<WriteResult>> submit(
+            Session session, MetadataWrite.Builder write, Deadline deadline) {
         HistoryPosition observed = session.getObserved();
         write.setKnownVersion(observed.getVersion()).setObserved(observed);
         ByteString finishedId;
@@ -160,10 +172,10 @@ public final class MetadataClient {
                 });
     }
 
-    private static WriteResult decodeOutcome(WriteOutcome outcome) {
+    private static List<WriteResult> decodeOutcome(WriteOutcome outcome) {
         return switch (outcome.getKind()) {
-            case APPLIED -> new WriteResult.Applied(outcome.getVersion());
-            case CONFLICT -> new WriteResult.Conflict(outcome.getConditionIndex());
+            case APPLIED -> MetadataCodec.decodeApplied(outcome);
+            case CONFLICT -> List.of(new WriteResult.Conflict(outcome.getConditionIndex()));
             case HALTED, UNRECOGNIZED ->
                 throw new UnknownOutcomeException("unexpected write outcome " + outcome.getKindValue(), null);
             case EXPIRED -> throw new UnknownOutcomeException("the outcome of an earlier attempt has expired", null);

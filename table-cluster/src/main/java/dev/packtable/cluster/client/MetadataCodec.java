@@ -6,6 +6,8 @@ import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.VersionedRange;
+import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -13,8 +15,10 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Converts between the types of {@link MetadataTable} and their wire form. */
 final class MetadataCodec {
@@ -41,50 +45,76 @@ final class MetadataCodec {
     }
 
     static MetadataWrite.Builder encodeWrite(
-            ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
-        checkSize(mutations);
-        MetadataWrite.Builder write = MetadataWrite.newBuilder().setPartition(partition);
-        for (Condition condition : conditions) {
-            MetadataWrite.Check.Builder check = MetadataWrite.Check.newBuilder();
-            write.addChecks(
-                    switch (condition) {
-                        case Condition.VersionEquals(ByteString key, long version) ->
-                            check.setVersionEquals(
-                                    MetadataCell.newBuilder().setKey(key).setVersion(version));
-                        case Condition.NoneNewer(KeyRange range, long version) ->
-                            check.setNoneNewer(encodeRange(range, version));
-                        case Condition.SameGeneration(long version) -> check.setSameGeneration(version);
-                    });
-        }
-        for (Mutation mutation : mutations) {
-            MetadataWrite.Change.Builder change = MetadataWrite.Change.newBuilder();
-            write.addChanges(
-                    switch (mutation) {
-                        case Mutation.Put(ByteString key, ByteString value) ->
-                            change.setPut(MetadataCell.newBuilder().setKey(key).setValue(value));
-                        case Mutation.PutInOutbox(ByteString key, ByteString value) ->
-                            change.setPutInOutbox(
-                                    MetadataCell.newBuilder().setKey(key).setValue(value));
-                        case Mutation.Delete(KeyRange range, long maxVersion) ->
-                            change.setDelete(encodeRange(range, maxVersion));
-                    });
-        }
-        return write;
-    }
-
-    private static void checkSize(List<Mutation> mutations) {
-        long sizeBytes = 0;
-        for (Mutation mutation : mutations) {
-            sizeBytes += switch (mutation) {
-                case Mutation.Put put -> put.key().size() + put.value().size();
-                case Mutation.PutInOutbox put -> put.key().size() + put.value().size();
-                case Mutation.Delete delete -> delete.range().start().size();
-            };
-        }
+            ByteString partition, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
+        long sizeBytes = streamMutations(mutations, followers)
+                .mapToLong(Mutation::getSizeBytes)
+                .sum();
         if (sizeBytes > MetadataTable.MAX_WRITE_BYTES) {
             throw new IllegalArgumentException(
                     "write of " + sizeBytes + " bytes exceeds the limit of " + MetadataTable.MAX_WRITE_BYTES);
         }
+
+        MetadataWrite.Builder write = MetadataWrite.newBuilder().setPartition(partition);
+        conditions.forEach(condition -> write.addChecks(encodeCondition(condition)));
+        mutations.forEach(mutation -> write.addChanges(encodeMutation(mutation)));
+        for (BatchedWrite follower : followers) {
+            MetadataWrite.Follower.Builder encoded = MetadataWrite.Follower.newBuilder();
+            follower.conditions().forEach(condition -> encoded.addChecks(encodeCondition(condition)));
+            follower.mutations().forEach(mutation -> encoded.addChanges(encodeMutation(mutation)));
+            follower.conflictMutations().forEach(mutation -> encoded.addConflictChanges(encodeMutation(mutation)));
+            write.addFollowers(encoded);
+        }
+        return write;
+    }
+
+    static Stream<Mutation> streamMutations(List<Mutation> mutations, List<BatchedWrite> followers) {
+        return Stream.concat(
+                mutations.stream(),
+                followers.stream()
+                        .flatMap(follower ->
+                                Stream.concat(follower.mutations().stream(), follower.conflictMutations().stream())));
+    }
+
+    /** Returns the results of an applied write and of its followers. */
+    static List<WriteResult> decodeApplied(WriteOutcome outcome) {
+        long version = outcome.getVersion() - outcome.getFollowerConflictsCount();
+        List<WriteResult> results = new ArrayList<>();
+        results.add(
+                outcome.hasCounterValue()
+                        ? new WriteResult.Incremented(version, outcome.getCounterValue())
+                        : new WriteResult.Applied(version));
+        for (int conflictIndex : outcome.getFollowerConflictsList()) {
+            version++;
+            results.add(conflictIndex < 0 ? new WriteResult.Applied(version) : new WriteResult.Conflict(conflictIndex));
+        }
+        return results;
+    }
+
+    private static MetadataWrite.Check.Builder encodeCondition(Condition condition) {
+        MetadataWrite.Check.Builder check = MetadataWrite.Check.newBuilder();
+        return switch (condition) {
+            case Condition.VersionEquals(ByteString key, long version) ->
+                check.setVersionEquals(MetadataCell.newBuilder().setKey(key).setVersion(version));
+            case Condition.NoneNewer(KeyRange range, long version) -> check.setNoneNewer(encodeRange(range, version));
+            case Condition.SameGeneration(long version) -> check.setSameGeneration(version);
+            case Condition.CounterAtMost(ByteString key, long maxValue) ->
+                check.setCounterAtMost(
+                        MetadataWrite.Counter.newBuilder().setKey(key).setNumber(maxValue));
+        };
+    }
+
+    private static MetadataWrite.Change.Builder encodeMutation(Mutation mutation) {
+        MetadataWrite.Change.Builder change = MetadataWrite.Change.newBuilder();
+        return switch (mutation) {
+            case Mutation.Put(ByteString key, ByteString value) ->
+                change.setPut(MetadataCell.newBuilder().setKey(key).setValue(value));
+            case Mutation.PutInOutbox(ByteString key, ByteString value) ->
+                change.setPutInOutbox(MetadataCell.newBuilder().setKey(key).setValue(value));
+            case Mutation.Increment(ByteString key, long amount) ->
+                change.setIncrement(
+                        MetadataWrite.Counter.newBuilder().setKey(key).setNumber(amount));
+            case Mutation.Delete(KeyRange range, long maxVersion) -> change.setDelete(encodeRange(range, maxVersion));
+        };
     }
 
     private static VersionedRange.Builder encodeRange(KeyRange range, long version) {

@@ -12,14 +12,18 @@ import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.StoreReader;
+import dev.packtable.table.Counters;
 import dev.packtable.table.MetadataTable;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one Raft group: its partitions, and the outcomes of writes that a client may still retry. Not
- * thread-safe, and any call may block on the store. A write's version is its log index plus an offset that only an operator
- * recovery changes.
+ * thread-safe, and any call may block on the store. A write's version is the sum of its log index, the number of earlier
+ * followers in batches, and an offset that only an operator recovery changes.
  *
  * <p>The store holds the state of the last <em>checkpoint</em>. Later changes are only on the heap, and in the Raft log from
  * which a restart applies them again.
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataState {
     /** What a changed cell costs a checkpoint besides its key and value. */
     private static final int CHANGE_OVERHEAD_BYTES = 64;
+
+    private static final int NO_CONFLICT = -1;
 
     private final StateKeys keys;
     private final SummaryRecord.Builder summary;
@@ -63,7 +69,7 @@ public final class MetadataState {
     }
 
     private long getVersion() {
-        return summary.getVersionOffset() + summary.getAppliedIndex();
+        return StateSummary.computeVersion(summary);
     }
 
     /** Returns an upper bound on the size of the cells that the next checkpoint writes or deletes. */
@@ -154,46 +160,101 @@ public final class MetadataState {
     }
 
     private WriteOutcome execute(MetadataWrite write) {
-        WriteOutcome outcome = partitions.usePartition(write.getPartition(), partition -> execute(write, partition));
-        if (outcome.getKind() == WriteOutcome.Kind.APPLIED
-                && !write.getOutboxPartition().equals(write.getPartition())) {
-            for (MetadataWrite.Change change : write.getChangesList()) {
-                if (change.hasPutInOutbox()) {
-                    partitions.usePartition(write.getOutboxPartition(), outbox -> {
-                        putCell(outbox, change.getPutInOutbox());
-                        return Done.DONE;
-                    });
-                }
-            }
+        // The cache lends one partition at a time, so the cells of another outbox are put afterward.
+        List<MetadataCell> outboxCells = new ArrayList<>();
+        WriteOutcome outcome = partitions.usePartition(
+                write.getPartition(),
+                partition -> execute(
+                        write,
+                        partition,
+                        write.getOutboxPartition().equals(write.getPartition())
+                                ? cell -> putCell(partition, cell)
+                                : outboxCells::add));
+        if (!outboxCells.isEmpty()) {
+            partitions.usePartition(write.getOutboxPartition(), outbox -> {
+                outboxCells.forEach(cell -> putCell(outbox, cell));
+                return Done.DONE;
+            });
         }
         return outcome;
     }
 
-    /** Omits the changes to an outbox that is another partition. */
-    private WriteOutcome execute(MetadataWrite write, Partition partition) {
-        for (int index = 0; index < write.getChecksCount(); index++) {
-            if (!isSatisfied(write.getChecks(index), partition)) {
-                return newOutcome(WriteOutcome.Kind.CONFLICT)
-                        .setConditionIndex(index)
-                        .build();
-            }
+    private WriteOutcome execute(MetadataWrite write, Partition partition, Consumer<MetadataCell> outbox) {
+        int conflictIndex = findConflict(write.getChecksList(), partition);
+        if (conflictIndex != NO_CONFLICT) {
+            return newOutcome(WriteOutcome.Kind.CONFLICT)
+                    .setConditionIndex(conflictIndex)
+                    .build();
         }
-        for (MetadataWrite.Change change : write.getChangesList()) {
+        WriteOutcome.Builder outcome = newOutcome(WriteOutcome.Kind.APPLIED);
+        applyChanges(write.getChangesList(), partition, outbox).ifPresent(outcome::setCounterValue);
+
+        for (MetadataWrite.Follower follower : write.getFollowersList()) {
+            summary.setFollowerCount(summary.getFollowerCount() + 1);
+            conflictIndex = findConflict(follower.getChecksList(), partition);
+            outcome.addFollowerConflicts(conflictIndex);
+            var _ = applyChanges(
+                    conflictIndex == NO_CONFLICT ? follower.getChangesList() : follower.getConflictChangesList(),
+                    partition,
+                    outbox);
+        }
+        return outcome.setVersion(getVersion()).build();
+    }
+
+    /** Returns the result of the last increment among {@code changes}. */
+    private OptionalLong applyChanges(
+            List<MetadataWrite.Change> changes, Partition partition, Consumer<MetadataCell> outbox) {
+        OptionalLong counterValue = OptionalLong.empty();
+        for (MetadataWrite.Change change : changes) {
             summary.setLastWriteVersion(getVersion());
             if (change.hasPut()) {
-                putCell(partition, change.getPut());
+                putCell(partition, addVersion(change.getPut().toBuilder()));
             } else if (change.hasDelete()) {
                 partition.delete(change.getDelete(), getVersion(), this::recordDeletion);
-            } else if (write.getOutboxPartition().equals(write.getPartition())) {
-                putCell(partition, change.getPutInOutbox());
+            } else if (change.hasIncrement()) {
+                counterValue = OptionalLong.of(incrementCounter(partition, change.getIncrement()));
+            } else {
+                outbox.accept(addVersion(change.getPutInOutbox().toBuilder()));
             }
         }
-        return newOutcome(WriteOutcome.Kind.APPLIED).build();
+        return counterValue;
+    }
+
+    private long incrementCounter(Partition partition, MetadataWrite.Counter increment) {
+        MetadataCell cell = partition.findCell(increment.getKey());
+        long value = (cell == null ? 0 : Counters.decodeValue(cell.getValue())) + increment.getNumber();
+        putCell(
+                partition,
+                addVersion(MetadataCell.newBuilder().setKey(increment.getKey()).setValue(Counters.encodeValue(value))));
+        return value;
+    }
+
+    private MetadataCell addVersion(MetadataCell.Builder cell) {
+        return cell.setVersion(getVersion()).build();
+    }
+
+    /** Returns the index of the first check that fails, or {@link #NO_CONFLICT}. */
+    private int findConflict(List<MetadataWrite.Check> checks, Partition partition) {
+        for (int index = 0; index < checks.size(); index++) {
+            if (!isSatisfied(checks.get(index), partition)) {
+                return index;
+            }
+        }
+        return NO_CONFLICT;
     }
 
     private boolean isSatisfied(MetadataWrite.Check check, Partition partition) {
         if (check.hasSameGeneration()) {
             return MetadataTable.getGeneration(check.getSameGeneration()) == MetadataTable.getGeneration(getVersion());
+        }
+        if (check.hasCounterAtMost()) {
+            MetadataCell cell = partition.findCell(check.getCounterAtMost().getKey());
+            return cell != null
+                    && Counters.isAtMost(
+                            cell.getValue(),
+                            cell.getVersion(),
+                            getVersion(),
+                            check.getCounterAtMost().getNumber());
         }
         if (check.hasVersionEquals()) {
             MetadataCell cell = partition.findCell(check.getVersionEquals().getKey());
@@ -204,8 +265,7 @@ public final class MetadataState {
     }
 
     private void putCell(Partition partition, MetadataCell cell) {
-        MetadataCell replaced =
-                partition.put(cell.toBuilder().setVersion(getVersion()).build());
+        MetadataCell replaced = partition.put(cell);
         summary.setSizeBytes(
                 summary.getSizeBytes() + getSizeBytes(cell) - (replaced == null ? 0 : getSizeBytes(replaced)));
         changedBytes += CHANGE_OVERHEAD_BYTES + getSizeBytes(cell);

@@ -25,6 +25,7 @@ public final class SnapshotDecoder {
                 SummaryRecord.newBuilder()
                         .setAppliedIndex(snapshotIndex)
                         .setVersionOffset(chunk.getVersionOffset())
+                        .setFollowerCount(chunk.getFollowerCount())
                         .build(),
                 new TermHistory(chunk.getTermStartsList()));
     }
@@ -39,6 +40,7 @@ public final class SnapshotDecoder {
         Batch batch = new Batch();
         summary.setHalted(summary.getHalted() || chunk.getHalted())
                 .setExpiredVersion(Math.max(summary.getExpiredVersion(), chunk.getExpiredVersion()))
+                .setFollowerCount(Math.max(summary.getFollowerCount(), chunk.getFollowerCount()))
                 .setVersionOffset(Math.max(summary.getVersionOffset(), chunk.getVersionOffset()));
         if (chunk.getTermStartsCount() > 0) {
             new TermHistory(chunk.getTermStartsList()).putStored(batch, keys);

@@ -51,6 +51,7 @@ public final class SnapshotEncoder {
             SummaryRecord summary = MetadataState.readSummary(checkpoint, keys);
             chunk.setExpiredVersion(summary.getExpiredVersion())
                     .setVersionOffset(summary.getVersionOffset())
+                    .setFollowerCount(summary.getFollowerCount())
                     .setHalted(summary.getHalted())
                     .addAllTermStarts(TermHistory.readStored(checkpoint, keys).getTermStarts())
                     .addAllOutcomes(RecentOutcomes.readStored(checkpoint, keys));

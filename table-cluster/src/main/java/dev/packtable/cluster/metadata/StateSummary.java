@@ -2,6 +2,7 @@ package dev.packtable.cluster.metadata;
 
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.SummaryRecord;
+import dev.packtable.cluster.proto.SummaryRecordOrBuilder;
 import java.util.List;
 
 /** What a {@link MetadataState} knows without its cells, at one log index. Thread-safe. */
@@ -26,7 +27,11 @@ public final class StateSummary {
     }
 
     public long getVersion() {
-        return record.getVersionOffset() + record.getAppliedIndex();
+        return computeVersion(record);
+    }
+
+    static long computeVersion(SummaryRecordOrBuilder summary) {
+        return summary.getVersionOffset() + summary.getAppliedIndex() + summary.getFollowerCount();
     }
 
     /** Returns the version of the last write that changed a cell. A snapshot does not record that of a delete. */

@@ -7,6 +7,8 @@ import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.raft.StoredStates;
+import dev.packtable.table.BatchedWrite;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -15,6 +17,7 @@ import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -137,15 +140,27 @@ final class CellWorkload {
                                     .toList());
                     Condition unchanged = new Condition.NoneNewer(
                             KeyRange.ALL, step == 0 ? 0 : cells.getFirst().version());
-                    return client.metadata
-                            .write(
-                                    client.process,
-                                    partition,
-                                    List.of(unchanged),
-                                    createMutations(partitionIndex, step + 1))
+                    return writeStep(client, partition, unchanged, createMutations(partitionIndex, step + 1))
                             .thenAccept(outcome -> highestSteps[partitionIndex] =
                                     Math.max(highestSteps[partitionIndex], outcome.isApplied() ? step + 1 : step));
                 });
+    }
+
+    /** From cluster version 4, half of the steps are a batch with a follower that conflicts and one that does not. */
+    private CompletableFuture<WriteResult> writeStep(
+            SimulatedClient client, ByteString partition, Condition unchanged, List<Mutation> mutations) {
+        return client.metadata.getClusterVersion(client.process).thenCompose(clusterVersion -> {
+            if (!ClusterVersion.V4.isEnabledAt(clusterVersion) || simulation.random.nextBoolean()) {
+                return client.metadata.write(client.process, partition, List.of(unchanged), mutations);
+            }
+            List<Mutation> erasure = List.of(Mutation.deleteRange(KeyRange.ALL));
+            List<BatchedWrite> followers = List.of(
+                    new BatchedWrite(List.of(unchanged), erasure, mutations.subList(2, 3)),
+                    new BatchedWrite(List.of(), mutations.subList(3, mutations.size()), erasure));
+            return client.metadata
+                    .writeBatch(client.process, partition, List.of(unchanged), mutations.subList(0, 2), followers)
+                    .thenApply(List::getLast);
+        });
     }
 
     /** Returns the step that {@code cells} belong to. */
