@@ -34,6 +34,17 @@ public interface ContentTable {
     List<byte[]> read(List<CellKey> keys, CellVerifier verifier);
 
     /**
+     * Like {@link #read}, for parts of values. Each is verified against its checksum. Adjacent rows share a request. Requires
+     * cluster version 4.
+     */
+    default List<byte[]> readRanges(List<CellRange> ranges) {
+        return ranges.stream()
+                .map(range -> range.copyFrom(read(List.of(range.key()), (_, value) -> range.isIntactIn(value))
+                        .getFirst()))
+                .toList();
+    }
+
+    /**
      * Like {@link #read}, for a caller that streams large values and reuses their memory. Each value is at the start of its
      * own array from {@code receiver}. Adjacent rows share a request, and these requests delay no other call.
      */

@@ -57,6 +57,38 @@ public abstract class ContentTableContract {
         assertRows(table.readRows(getRows(cells)), cells);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1", "200, 100", "20, 262144"})
+    protected void readsRanges(int cellCount, int valueSize) {
+        List<Cell> cells = createCells(random, cellCount, valueSize);
+        table.write(cells);
+        List<CellRange> ranges = new ArrayList<>();
+        List<byte[]> expected = new ArrayList<>();
+        for (Cell cell : cells) {
+            int offset = random.nextInt(valueSize);
+            for (CellRange range : List.of(
+                    TestCells.createRange(cell, offset, 1 + random.nextInt(valueSize - offset)),
+                    TestCells.createRange(cell, 0, valueSize))) {
+                ranges.add(range);
+                expected.add(range.copyFrom(cell.value()));
+            }
+        }
+        assertThat(table.readRanges(ranges)).containsExactlyElementsOf(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100", "262144"})
+    protected void rangeWithAnotherChecksumOrBeyondTheValueIsLost(int valueSize) {
+        Cell cell = createCells(random, 1, valueSize).getFirst();
+        table.write(List.of(cell));
+        long checksum = TestCells.createRange(cell, valueSize - 10, 10).checksum();
+        for (CellRange range : List.of(
+                new CellRange(cell.key(), valueSize - 10, 10, checksum + 1),
+                new CellRange(cell.key(), valueSize - 10, 11, checksum))) {
+            assertThatThrownBy(() -> table.readRanges(List.of(range))).isInstanceOf(DataLossException.class);
+        }
+    }
+
     private void assertBulkValues(List<Cell> cells) {
         ExpectedCells receiver = new ExpectedCells(cells);
         receiver.checkAndOverwrite(table.readBulk(getKeys(cells), receiver));

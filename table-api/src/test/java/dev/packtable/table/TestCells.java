@@ -3,6 +3,7 @@ package dev.packtable.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -29,6 +30,11 @@ public final class TestCells {
                         createBytes(random, valueSize).toByteArray()))
                 .limit(count)
                 .toList();
+    }
+
+    public static CellRange createRange(Cell cell, int offset, int size) {
+        return new CellRange(
+                cell.key(), offset, size, ValueChecksum.compute(ByteBuffer.wrap(cell.value(), offset, size)));
     }
 
     public static List<CellKey> getKeys(List<Cell> cells) {

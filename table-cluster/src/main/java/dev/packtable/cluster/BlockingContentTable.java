@@ -5,6 +5,7 @@ import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.table.BulkReceiver;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.CellRange;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
@@ -28,6 +29,11 @@ record BlockingContentTable(ContentClient client) implements ContentTable {
     @Override
     public List<byte[]> read(List<CellKey> keys, CellVerifier verifier) {
         return TableClient.await(scheduler -> client.read(scheduler, keys, verifier));
+    }
+
+    @Override
+    public List<byte[]> readRanges(List<CellRange> ranges) {
+        return TableClient.await(scheduler -> client.readRanges(scheduler, ranges));
     }
 
     @Override

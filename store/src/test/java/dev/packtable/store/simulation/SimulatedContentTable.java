@@ -5,6 +5,7 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import com.google.protobuf.ByteString;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.CellRange;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
@@ -48,6 +49,12 @@ record SimulatedContentTable(
                     keys.get(index));
         }
         return faults.simulateResponse(values);
+    }
+
+    @Override
+    public List<byte[]> readRanges(List<CellRange> ranges) {
+        simulateRequest("readRanges", ranges.size());
+        return faults.simulateResponse(storage.readRanges(ranges));
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.CellRange;
 import dev.packtable.table.DataLossException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,9 +36,22 @@ abstract class CellReadCall extends ReplicaCall {
         @Nullable
         ByteBuffer value;
 
+        /** The part that the caller needs, or null for all. {@link #value} can be either. */
+        final @Nullable CellRange range;
+
+        /** With a range: whether {@link #value} has passed the table's checksum, and so can repair other copies. */
+        boolean isWholeValueIntact;
+
         Slot(CellKey cellKey, ByteString key) {
             this.cellKey = cellKey;
             this.key = key;
+            range = null;
+        }
+
+        Slot(CellRange range, ByteString key) {
+            cellKey = range.key();
+            this.key = key;
+            this.range = range;
         }
 
         /** Copies the value, since a reader may reuse its array while a repair is still being sent. */
@@ -59,6 +73,15 @@ abstract class CellReadCall extends ReplicaCall {
     /** {@code checksum} is the one that the replica has stored with {@code value}. */
     abstract boolean isValid(Slot slot, Attachment.Bytes value, int checksum);
 
+    void addKey(KeyList.Builder keys, Slot slot) {
+        keys.addKeys(slot.key);
+    }
+
+    /** Returns whether a current replica has answered without a good copy of a requested cell. */
+    final boolean hasMetBadCopy() {
+        return slotsToRepair.values().stream().anyMatch(missing -> !missing.isEmpty());
+    }
+
     /** Clients without a zone prefer the same replica of a key, so that only one page cache needs to hold it. */
     final CompletableFuture<Done> read() {
         return sendWithHedging(1, slots.getFirst().key.hashCode(), slots.size());
@@ -78,7 +101,7 @@ abstract class CellReadCall extends ReplicaCall {
     Request createRequest() {
         List<Slot> missing = selectMissing(slots);
         KeyList.Builder keys = KeyList.newBuilder();
-        missing.forEach(slot -> keys.addKeys(slot.key));
+        missing.forEach(slot -> addKey(keys, slot));
         Request request = attempt.tablet().newRequest().setReadCells(keys).build();
         requestedSlots.put(request, missing);
         return request;
@@ -121,7 +144,7 @@ abstract class CellReadCall extends ReplicaCall {
                 attempt.repairInBackground(
                         nodeId,
                         missingSlots.stream()
-                                .filter(slot -> slot.value != null)
+                                .filter(slot -> slot.value != null && (slot.range == null || slot.isWholeValueIntact))
                                 .map(Slot::toCell)
                                 .toList());
             }

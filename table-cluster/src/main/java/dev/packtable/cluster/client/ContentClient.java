@@ -12,6 +12,7 @@ import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.BulkReceiver;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.CellRange;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.ContentTable;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class ContentClient {
     private static final int MAX_WRITE_BATCH = 8192;
     private static final int MAX_READ_BATCH = 16;
+    private static final int MAX_RANGE_BATCH = 64;
     private static final int MAX_ROW_BATCH = 2048;
     private static final int MAX_REPAIR_BATCH = 256;
     private static final int MAX_SCAN_PAGE = 8192;
@@ -126,6 +128,19 @@ public final class ContentClient {
                 keys,
                 (attempt, batch) -> new PointReadCall(attempt, batch, verifier).readAndRepair(),
                 ByteBuffer::array);
+    }
+
+    public CompletableFuture<List<byte[]>> readRanges(Scheduler scheduler, List<CellRange> ranges) {
+        List<CellReadCall.Slot> slots = ranges.stream()
+                .map(range -> new CellReadCall.Slot(range, ContentKeys.encode(tableId, range.key())))
+                .toList();
+        return runBatches(
+                        scheduler,
+                        slots,
+                        slot -> slot.key,
+                        MAX_RANGE_BATCH,
+                        (attempt, batch) -> new RangeReadCall(attempt, batch).readAndRepair())
+                .thenApply(_ -> slots.stream().map(RangeReadCall::getRangeBytes).toList());
     }
 
     public CompletableFuture<List<ByteBuffer>> readBulk(

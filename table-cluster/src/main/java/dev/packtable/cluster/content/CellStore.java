@@ -215,6 +215,26 @@ public final class CellStore {
                                 : loadDirect(decodeLocation(record)));
     }
 
+    /** Like {@link #loadForSending}, for a part of the value. The result is empty if the value does not have that part. */
+    @Nullable
+    StoredValue loadRangeForSending(ByteString key, int offset, int size) {
+        byte[] record = store.get(key.toByteArray());
+        if (record == null) {
+            return null;
+        }
+        Attachment range;
+        if (offset < 0 || size < 0 || size > getValueSize(record) - offset) {
+            range = new Attachment.Bytes(new byte[0]);
+        } else if (isInline(record)) {
+            range = new Attachment.Bytes(
+                    Arrays.copyOfRange(record, HEADER_BYTES + offset, HEADER_BYTES + offset + size));
+        } else {
+            ValueFiles.Location location = decodeLocation(record);
+            range = loadDirect(new ValueFiles.Location(location.fileId(), location.offset() + offset, size));
+        }
+        return new StoredValue(getChecksum(record), range);
+    }
+
     private Attachment loadDirect(ValueFiles.Location location) {
         ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(location.size());
         try {

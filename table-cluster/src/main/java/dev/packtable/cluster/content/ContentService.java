@@ -195,7 +195,10 @@ public final class ContentService {
         long sizeBytes = 0;
         try {
             for (int index = 0; index < keys.getKeysCount(); index++) {
-                CellStore.StoredValue stored = cells.loadForSending(keys.getKeys(index));
+                CellStore.StoredValue stored = keys.getValueOffsetsCount() > 0 && keys.getValueSizes(index) != 0
+                        ? cells.loadRangeForSending(
+                                keys.getKeys(index), keys.getValueOffsets(index), keys.getValueSizes(index))
+                        : cells.loadForSending(keys.getKeys(index));
                 if (stored != null) {
                     found.addKeyIndexes(index).addChecksums(stored.checksum());
                     values.add(stored.value());

@@ -172,6 +172,20 @@ final class Workload {
                     .readBulk(client.process, TestCells.getKeys(cells), receiver)
                     .thenAccept(receiver::checkAndOverwrite);
         }
+        if (cells.getLast().value()[0] % 2 == 0) {
+            return client.content
+                    .readRanges(
+                            client.process,
+                            cells.stream()
+                                    .map(cell -> TestCells.createRange(cell, 3, 5))
+                                    .toList())
+                    .thenAccept(ranges -> checkValues(
+                            "NoWrongValue",
+                            ranges,
+                            cells.stream()
+                                    .map(cell -> new Cell(cell.key(), Arrays.copyOfRange(cell.value(), 3, 8)))
+                                    .toList()));
+        }
         return client.content
                 .read(client.process, TestCells.getKeys(cells), CellVerifier.CHECKSUM_ONLY)
                 .thenAccept(values -> checkValues("NoWrongValue", values, cells));
