@@ -83,6 +83,7 @@ final class FleetPlan {
         return OpenLoop.scheduleArrivals(
                         unitCount, Duration.ofSeconds(phase.seconds()).toNanos(), random)
                 .stream()
+                .filter(arrival -> !job.omitsClones || !arrival.kind().isClone())
                 .map(arrival -> new Arrival(
                         arrival.offsetNanos(),
                         arrival.kind(),

@@ -52,6 +52,9 @@ final class Job {
             description = "The processes that send the clones instead of the drivers. Agent I uses front end I.")
     int agentCount;
 
+    @Option(names = "--no-clones", description = "fleet: send only the polls, fetches and pushes of the mix.")
+    boolean omitsClones;
+
     @Option(names = "--keep-alive", description = "Reuse connections. By default each git command opens a new one.")
     boolean reusesConnections;
 
@@ -174,8 +177,8 @@ final class Job {
         String tokens = usesPlainTokens ? "plain tokens" : "tokens limited to each writer's refs";
         return switch (workload) {
             case FLEET ->
-                "fleet: %,d repositories, %,d objects in the largest pool, seed %d"
-                        .formatted(repositoryCount, objectCount, seed);
+                "fleet: %,d repositories, %,d objects in the largest pool, seed %d%s"
+                        .formatted(repositoryCount, objectCount, seed, omitsClones ? ", no clones" : "");
             case BUSY ->
                 "busy: %,d objects, %,d refs, %,d writers, %s, seed %d; per second at load 1: %,.0f pushes, %,.0f fetches, %,.0f polls"
                         .formatted(objectCount, refCount, writerCount, tokens, seed, pushRate, fetchRate, pollRate);
