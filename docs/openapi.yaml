@@ -782,6 +782,7 @@ components:
             properties:
               commit_id: {$ref: "#/components/schemas/ObjectId"}
               tree_id: {$ref: "#/components/schemas/ObjectId"}
+              old_id: {$ref: "#/components/schemas/ObjectId", description: "With on_current_tip: the tip that the request was applied to."}
     Repository:
       description: The repository.
       content:
@@ -840,10 +841,11 @@ components:
         conflicts_base64: {type: array, items: {type: [string, "null"]}}
     CommitRequest:
       type: object
-      required: [ref, old_id, author]
+      required: [ref, author]
       properties:
         ref: {type: string, examples: [refs/heads/main]}
-        old_id: {$ref: "#/components/schemas/ObjectId"}
+        old_id: {$ref: "#/components/schemas/ObjectId", description: Required unless on_current_tip is true.}
+        on_current_tip: {type: boolean, default: false, description: "Instead of old_id: applies the request to the tip that ref has at its turn."}
         message: {type: string}
         author: {$ref: "#/components/schemas/Person"}
         committer: {$ref: "#/components/schemas/Person"}

@@ -97,7 +97,15 @@ public final class FrontendServer implements AutoCloseable {
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol, affinity.getForwarder()).listRoutes());
         routes.addAll(new ApiRoutes(authenticator, admission)
-                .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats, usage));
+                .listRoutes(
+                        services.store(),
+                        access,
+                        pushAuthorizer,
+                        sshKeys,
+                        services.metadata(),
+                        heartbeats,
+                        usage,
+                        services.registry()));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
         routes.addAll(new OperatorRoutes(
                         services,

@@ -43,6 +43,10 @@ public final class PushAuthorizer {
         callback = preReceiveUrl == null ? null : new PreReceiveCallback(preReceiveUrl, forge);
     }
 
+    public boolean hasCallback() {
+        return callback != null;
+    }
+
     /**
      * For a Git push, whose commands outside the grant's refs are rejected one by one. {@code grant} must have write permission on
      * {@code repository}. At the commit, {@code grantReader} must give no less.

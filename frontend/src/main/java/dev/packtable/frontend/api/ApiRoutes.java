@@ -23,6 +23,7 @@ import dev.packtable.frontend.ssh.SshKeyStore;
 import dev.packtable.frontend.usage.UsageService;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.table.MetadataTable;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
@@ -71,11 +72,13 @@ public final class ApiRoutes {
             SshKeyStore keyStore,
             MetadataTable metadata,
             Heartbeats heartbeats,
-            UsageService usageService) {
+            UsageService usageService,
+            MeterRegistry metrics) {
         RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
-        CommitEndpoints commits = new CommitEndpoints(access, pushAuthorizer);
+        CommitEndpoints commits =
+                new CommitEndpoints(access, pushAuthorizer, new TipQueue(access, pushAuthorizer, metadata, metrics));
         BrowseEndpoints browse = new BrowseEndpoints(access);
         PoolEndpoints pools = new PoolEndpoints(store);
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);

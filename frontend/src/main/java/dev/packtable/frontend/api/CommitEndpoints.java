@@ -1,46 +1,43 @@
 package dev.packtable.frontend.api;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.Workload;
-import dev.packtable.frontend.browse.BranchMerger;
 import dev.packtable.frontend.browse.CommitWriter;
 import dev.packtable.frontend.browse.MergeConflictException;
-import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.ProblemJson;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
-import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.ProgressListener;
-import dev.packtable.store.PushRequest;
-import dev.packtable.store.Ref;
-import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /** Creates commits and publishes them as a push, so that every rule of a push applies. */
 final class CommitEndpoints {
     private static final int MAX_CHANGE_COUNT = 10_000;
 
-    record ResultJson(String commitId, String treeId) {
-        static ResultJson from(RevCommit commit) {
-            return new ResultJson(commit.name(), commit.getTree().name());
+    /** {@code oldId} is present for {@code on_current_tip}. */
+    record ResultJson(
+            String commitId,
+            String treeId,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String oldId) {
+        static ResultJson from(CommitChain.Link link) {
+            return new ResultJson(
+                    link.tip().name(),
+                    link.tip().getTree().name(),
+                    link.call().body().onCurrentTip() ? link.command().oldId().name() : null);
         }
     }
 
@@ -64,8 +61,10 @@ final class CommitEndpoints {
 
     private final RepositoryAccess access;
     private final PushAuthorizer pushAuthorizer;
+    private final TipQueue tips;
 
-    CommitEndpoints(RepositoryAccess access, PushAuthorizer pushAuthorizer) {
+    CommitEndpoints(RepositoryAccess access, PushAuthorizer pushAuthorizer, TipQueue tips) {
+        this.tips = tips;
         this.access = access;
         this.pushAuthorizer = pushAuthorizer;
     }
@@ -83,94 +82,35 @@ final class CommitEndpoints {
         }
         List<CommitWriter.FileEdit> edits =
                 changes.stream().map(CommitRequests.Change::toEdit).toList();
-        BrowserPair browsers = BrowserPair.open(call, access, "");
-        permissionCheck.accept(browsers.target().getRepository());
-        requireWritableRef(call, browsers, body);
-        CommitWriter writer = body.createWriter(browsers.target());
-        RevCommit commit = writer.commitEdits(readOldTip(browsers.target(), body), edits, body.getMessage());
-        pushCommit(call, browsers, body.createCommand(commit), writer);
-        call.exchange().setStatus(HttpResponseStatus.CREATED.code());
-        call.sendJson(ResultJson.from(commit));
+        serveCall(new CommitCall(call, permissionCheck, body, edits), HttpResponseStatus.CREATED);
     }
 
     void mergeRevision(ApiCall call) throws IOException {
         Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.WRITE);
         CommitRequests.MergeBody body = call.readBody(CommitRequests.MergeBody.class);
-        String revision = Latin1Strings.fromText(Json.requireField(body.revision(), "revision"));
+        var _ = body.getRevision();
         call.permit().acquireSlot(Workload.PUSH);
-        BrowserPair browsers = BrowserPair.open(call, access, requireNonNullElse(body.source(), ""));
-        permissionCheck.accept(browsers.target().getRepository());
-        if (!body.dryRun()) {
-            requireWritableRef(call, browsers, body);
-        }
-        CommitWriter writer = body.createWriter(browsers.combined());
-        RevCommit topic = browsers.source().resolveCommit(revision);
-        RevCommit target = readOldTip(browsers.target(), body);
-        if (target == null) {
-            throw new InvalidRequestException("ref must exist before anything is merged into it");
-        }
-        BranchMerger merger = new BranchMerger(browsers.combined(), writer);
+        serveCall(new CommitCall(call, permissionCheck, body, List.of()), HttpResponseStatus.OK);
+    }
+
+    private void serveCall(CommitCall call, HttpResponseStatus status) throws IOException {
+        Exchange exchange = call.api().exchange();
         try {
-            RevCommit tip = switch (requireNonNullElse(body.method(), CommitRequests.Method.MERGE)) {
-                case MERGE -> merger.merge(target, topic, body.getMessage());
-                case SQUASH -> merger.squash(target, topic, body.getMessage());
-                case REBASE -> merger.rebase(target, topic);
-            };
-            if (!body.dryRun() && !tip.equals(target)) {
-                pushCommit(call, browsers, body.createCommand(tip), writer);
-            }
-            call.sendJson(ResultJson.from(tip));
+            CommitChain.Link link =
+                    call.body().onCurrentTip() && !call.body().isDryRun() ? tips.commitInTurn(call) : commitOnce(call);
+            exchange.setStatus(status.code());
+            call.api().sendJson(ResultJson.from(link));
         } catch (MergeConflictException e) {
-            call.exchange().setStatus(Problem.CONFLICT);
-            Json.writeLine(call.exchange().openResponse("application/problem+json"), ConflictJson.from(e));
+            exchange.setStatus(Problem.CONFLICT);
+            Json.writeLine(exchange.openResponse("application/problem+json"), ConflictJson.from(e));
         }
     }
 
-    /** The push checks this again. Here it saves work, and precedes the comparison of {@code old_id}. */
-    private static void requireWritableRef(ApiCall call, BrowserPair browsers, CommitRequests.Body body) {
-        PushAuthorizer.requireRefPermission(
-                call.grant(),
-                Permission.WRITE,
-                browsers.target().getRepository(),
-                List.of(body.createCommand(ObjectId.zeroId()).name()));
-    }
-
-    /** Returns null for a new ref. The push compares {@code old_id} again; this check saves work, and covers dry runs. */
-    private static @Nullable RevCommit readOldTip(RepositoryBrowser browser, CommitRequests.Body body)
-            throws IOException {
-        RefCommand command = body.createCommand(ObjectId.zeroId());
-        if (!command.name().startsWith(Constants.R_REFS)) {
-            throw new InvalidRequestException("ref must be a full name, such as refs/heads/main");
+    private CommitChain.Link commitOnce(CommitCall call) throws IOException, MergeConflictException {
+        CommitChain chain = new CommitChain(access, call);
+        if (!call.body().isDryRun()) {
+            chain.requireUpdated(chain.push(pushAuthorizer));
         }
-        if (!browser.getRefs()
-                .findRef(command.name())
-                .map(Ref::id)
-                .orElse(ObjectId.zeroId())
-                .equals(command.oldId())) {
-            throw new ProblemException(
-                    Problem.CONFLICT,
-                    body.ref() + " is not at old_id " + command.oldId().name());
-        }
-        return command.isCreate() ? null : browser.resolveCommit(command.oldId().name());
-    }
-
-    private void pushCommit(ApiCall call, BrowserPair browsers, RefCommand command, CommitWriter writer)
-            throws IOException {
-        PushRequest request = pushAuthorizer.createRequest(
-                browsers.target().getRepository(),
-                browsers.source().getRepository(),
-                call.grant(),
-                call::readCurrentGrant,
-                new PushAuthorizer.Proposal(List.of(command), true, List.of()),
-                Set.of());
-        RefEndpoints.requireUpdated(
-                request.commands(),
-                browsers.target()
-                        .getRepository()
-                        .pushFrom(
-                                browsers.source().getRepository(),
-                                request,
-                                writer.createPack(),
-                                ProgressListener.NONE));
+        return chain.getLinks().getFirst();
     }
 }

@@ -12,11 +12,11 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RefCommand;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,8 @@ final class CommitRequests {
         @Nullable
         String oldId();
 
+        boolean onCurrentTip();
+
         @Nullable
         String message();
 
@@ -57,8 +59,32 @@ final class CommitRequests {
             return message;
         }
 
-        default RefCommand createCommand(ObjectId newId) {
-            return new RefUpdateJson(Json.requireField(ref(), "ref"), oldId(), newId.name()).toCommand();
+        default String getRefName() {
+            return Latin1Strings.fromText(Json.requireField(ref(), "ref"));
+        }
+
+        /** Returns nothing for {@code on_current_tip}. */
+        default Optional<ObjectId> findOldId() {
+            if (!onCurrentTip()) {
+                return Optional.of(RefUpdateJson.parseId(oldId(), "old_id"));
+            }
+            if (oldId() != null) {
+                throw new InvalidRequestException("a request must have either old_id or \"on_current_tip\": true");
+            }
+            return Optional.empty();
+        }
+
+        /** Returns an empty string for no source. */
+        default String getSourceName() {
+            return "";
+        }
+
+        default boolean isDryRun() {
+            return false;
+        }
+
+        default boolean isRebase() {
+            return false;
         }
 
         default CommitWriter createWriter(RepositoryBrowser browser) {
@@ -74,6 +100,7 @@ final class CommitRequests {
     record CommitBody(
             @Nullable String ref,
             @Nullable String oldId,
+            boolean onCurrentTip,
             @Nullable String message,
             @Nullable Person author,
             @Nullable Person committer,
@@ -83,6 +110,7 @@ final class CommitRequests {
     record MergeBody(
             @Nullable String ref,
             @Nullable String oldId,
+            boolean onCurrentTip,
             @Nullable String message,
             @Nullable Person author,
             @Nullable Person committer,
@@ -90,7 +118,26 @@ final class CommitRequests {
             @Nullable String source,
             @Nullable Method method,
             boolean dryRun)
-            implements Body {}
+            implements Body {
+        String getRevision() {
+            return Latin1Strings.fromText(Json.requireField(revision, "revision"));
+        }
+
+        @Override
+        public String getSourceName() {
+            return requireNonNullElse(source, "");
+        }
+
+        @Override
+        public boolean isDryRun() {
+            return dryRun;
+        }
+
+        @Override
+        public boolean isRebase() {
+            return method == Method.REBASE;
+        }
+    }
 
     record Person(@Nullable String name, @Nullable String email) {
         PersonIdent toIdent(Instant time) {

@@ -31,11 +31,17 @@ public final class BranchMerger {
     private final RepositoryBrowser browser;
     private final History history;
     private final CommitWriter writer;
+    private final List<ObjectId> storedHeads;
     private final LineDiffer differ;
     private final Map<ObjectId, List<PathChange>> changesByCommit = new HashMap<>();
     private int baseMergeCount;
 
-    public BranchMerger(RepositoryBrowser browser, CommitWriter writer) {
+    /**
+     * {@code storedHeads} together reach all stored ancestors of the target. They are just the target, unless this request has
+     * created that, which a rebase does not support.
+     */
+    public BranchMerger(RepositoryBrowser browser, CommitWriter writer, List<ObjectId> storedHeads) {
+        this.storedHeads = storedHeads;
         this.browser = browser;
         this.writer = writer;
         history = browser.getHistory();
@@ -45,7 +51,7 @@ public final class BranchMerger {
     /** As {@code git merge --no-ff}. */
     public RevCommit merge(RevCommit target, RevCommit topic, String message)
             throws IOException, MergeConflictException {
-        List<ObjectId> bases = findBases(target, topic);
+        List<ObjectId> bases = findBases(topic);
         return bases.contains(topic)
                 ? target
                 : writer.createCommit(mergeCommits(bases, target, topic), List.of(target, topic), message);
@@ -54,13 +60,13 @@ public final class BranchMerger {
     /** As {@code git merge --squash}. */
     public RevCommit squash(RevCommit target, RevCommit topic, String message)
             throws IOException, MergeConflictException {
-        TreeEntry root = mergeCommits(findBases(target, topic), target, topic);
+        TreeEntry root = mergeCommits(findBases(topic), target, topic);
         return hasSameFiles(root, getRoot(target)) ? target : writer.createCommit(root, List.of(target), message);
     }
 
     /** As {@code git rebase TARGET TOPIC}: drops merges, and the commits whose change {@code target} already has. */
     public RevCommit rebase(RevCommit target, RevCommit topic) throws IOException, MergeConflictException {
-        var _ = findBases(target, topic);
+        var _ = findBases(topic);
         PatchMatcher patches = new PatchMatcher(browser.getReader(), differ, readAttributes(topic));
         RevCommit tip = target;
         for (RevCommit commit : listRebasedCommits(target, topic)) {
@@ -88,8 +94,8 @@ public final class BranchMerger {
                 || TreeMerger.listChanges(browser.getReader(), otherRoot, root).isEmpty();
     }
 
-    private List<ObjectId> findBases(RevCommit target, RevCommit topic) throws MergeConflictException {
-        List<ObjectId> bases = history.findMergeBases(topic, List.of(target));
+    private List<ObjectId> findBases(RevCommit topic) throws MergeConflictException {
+        List<ObjectId> bases = history.findMergeBases(topic, storedHeads);
         if (bases.isEmpty()) {
             throw new MergeConflictException("the commits have no common ancestor", List.of());
         }

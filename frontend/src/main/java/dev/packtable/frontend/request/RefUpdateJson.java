@@ -31,7 +31,7 @@ public record RefUpdateJson(
                 parseId(newId, "new_id"));
     }
 
-    private static ObjectId parseId(@Nullable String text, String fieldName) {
+    public static ObjectId parseId(@Nullable String text, String fieldName) {
         // ObjectId.isId checks only the low byte of each character.
         if (text == null || !ObjectId.isId(Latin1Strings.fromText(text))) {
             throw new InvalidRequestException(fieldName + " must be 40 hexadecimal digits, all zero for an absent ref");

@@ -78,9 +78,7 @@ final class CommandSet {
         rejectIf(
                 command -> !request.isAdmin() && settings.isRestricted(command),
                 "updating a hidden or protected ref needs admin permission");
-        rejectIf(
-                command -> !refs.getIdOrZero(command.name()).equals(command.oldId()),
-                "failed to update ref: it has changed, fetch first");
+        rejectIf(command -> !refs.getIdOrZero(command.name()).equals(command.oldId()), RefResult.OUTDATED.reason());
         rejectIf(
                 command -> command.isDelete() && command.name().equals(headTarget),
                 "deletion of the current branch prohibited");

@@ -110,6 +110,7 @@ record PushAttempt(
     /** A retry would find the index cells of its earlier attempt, and so be excluded from a batch. */
     private boolean isBatchable(StagedPush push, Retry retry) {
         return !stager.isStoredPack()
+                && request.parts().isEmpty()
                 && services.metadata().isEnabled(ClusterVersion.V4)
                 && RefOverlay.canHold(services.runtime(), push.updates())
                 && push.newObjects()

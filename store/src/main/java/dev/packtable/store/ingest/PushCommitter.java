@@ -20,6 +20,7 @@ import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -70,13 +71,28 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
         }
         chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
                 .ifPresent(changed -> SettingsChanges.addChange(write, state, changed));
-        RefLog.append(services, write, state, push.commands(), request.subject());
+        appendLogEntries(write);
 
         if (push.hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
         }
         checkPublishedRefs(refs);
         return write;
+    }
+
+    /** The version of a write orders its entry, so each further part needs a follower. */
+    private void appendLogEntries(PoolWrite write) {
+        List<PushRequest> parts = request.parts();
+        RefLog.append(
+                services,
+                write,
+                state,
+                parts.isEmpty() ? push.commands() : parts.getFirst().commands(),
+                request.subject());
+        parts.stream()
+                .skip(1)
+                .forEach(
+                        part -> RefLog.append(services, write.startFollower(), state, part.commands(), part.subject()));
     }
 
     /** Returns {@code record} with a pushed branch as its default, if nobody has chosen one. */

@@ -20,6 +20,7 @@ public final class PoolWrite {
     private final List<Condition> conditions = new ArrayList<>();
     private final List<Mutation> mutations = new ArrayList<>();
     private final List<Mutation> gcExclusions = new ArrayList<>();
+    private final List<PoolWrite> followers = new ArrayList<>();
 
     /** Starts a write that applies only if the control cell is still that of {@code snapshot}. */
     public PoolWrite(StoreServices services, PoolSnapshot snapshot) {
@@ -81,12 +82,24 @@ public final class PoolWrite {
     /** Returns whether the write was applied. */
     public boolean tryCommit() {
 
-        return services.metadata().write(snapshot.id(), conditions, mutations).isApplied();
+        WriteResult result = followers.isEmpty()
+                ? services.metadata().write(snapshot.id(), conditions, mutations)
+                : commitBatch(followers.stream()
+                                .map(follower -> new BatchedWrite(List.of(), follower.mutations, List.of()))
+                                .toList())
+                        .getFirst();
+        return result.isApplied();
+    }
+
+    /** Starts a write that {@link #tryCommit} applies if it applies this one, with the next version. Its conditions are ignored. */
+    public PoolWrite startFollower() {
+        followers.add(new PoolWrite(services, snapshot));
+        return followers.getLast();
     }
 
     /** See {@link dev.packtable.table.MetadataTable#writeBatch}. */
-    public List<WriteResult> commitBatch(List<BatchedWrite> followers) {
-        return services.metadata().writeBatch(snapshot.id(), conditions, mutations, followers);
+    public List<WriteResult> commitBatch(List<BatchedWrite> writes) {
+        return services.metadata().writeBatch(snapshot.id(), conditions, mutations, writes);
     }
 
     /**
