@@ -27,9 +27,9 @@ public record AdmissionLimits(
     public static AdmissionLimits createFor(long heapBytes, int coreCount) {
         long heapMebibytes = heapBytes >> 20;
         return new AdmissionLimits(
-                Math.clamp(heapMebibytes / 4, 16, 16 * coreCount),
+                Math.clamp(heapMebibytes / 4, 16, 64 * coreCount),
                 Math.clamp(heapMebibytes / 32, 4, 16 * coreCount),
-                Math.clamp(heapMebibytes / 8, 8, 16 * coreCount),
+                Math.clamp(heapMebibytes / 8, 8, 32 * coreCount),
                 Math.clamp(heapMebibytes / 4, 2, 1024),
                 Math.clamp(heapMebibytes * 4, 256, 16_384),
                 Math.clamp(MemoryLayout.forHeap(heapBytes).getLimitBytes(MemoryUse.REQUESTS), 1 << 20, 1 << 30));
@@ -39,7 +39,7 @@ public record AdmissionLimits(
     int getMaxSuspendedWeight(Workload workload) {
         return switch (workload) {
             case SMALL -> maxQueuedRequests;
-            case MAINTENANCE -> 0;
+            case MAINTENANCE, COMMIT -> 0;
             default -> maxQueuedRequests / 4;
         };
     }
@@ -51,6 +51,7 @@ public record AdmissionLimits(
             case FETCH, BROWSE, CALLBACK, DOWNLOAD, MAINTENANCE ->
                 new FairQueue<>(
                         Math.max(Math.min(4, largeSlots), largeSlots / 2), maxQueuedRequests / 4, System::nanoTime);
+            case COMMIT -> new FairQueue<>(maxQueuedRequests / 2, 0, System::nanoTime);
             case PUSH -> new FairQueue<>(pushSlots, maxQueuedRequests / 4, System::nanoTime);
         };
     }

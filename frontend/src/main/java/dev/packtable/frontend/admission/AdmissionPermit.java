@@ -44,6 +44,7 @@ public final class AdmissionPermit implements AutoCloseable {
         request.getUsage().setSubject(subject);
         request.getUsage().setAccount(controller.getCpuShares().getAccount(subject, key.poolId()));
         request.setRepositoryListener(this::recordRepository);
+        request.setCommitWaitListener(this::exchangePushSlot);
     }
 
     /**
@@ -99,6 +100,12 @@ public final class AdmissionPermit implements AutoCloseable {
     public void restoreSlot(Workload workload) {
         if (!hasClaim()) {
             acquireSlot(workload);
+        }
+    }
+
+    private synchronized void exchangePushSlot() {
+        if (currentClaim != null && currentWorkload == Workload.PUSH) {
+            var _ = tryAcquireSlot(Workload.COMMIT);
         }
     }
 

@@ -27,6 +27,9 @@ public final class LoadShedder {
     /** A queue that lasts longer than a leader election and its backlog is overload, and waiting in it gains nothing. */
     private static final Duration MAX_BURST = Duration.ofSeconds(10);
 
+    /** Clients in a closed loop keep a queue too, and would only retry. So without overload, a lasting queue may be this long. */
+    private static final Duration LASTING_QUEUE_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
     private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
@@ -104,9 +107,16 @@ public final class LoadShedder {
     /** Updates the overload state, and shortens the queues of the requests that a client repeats. */
     void shedQueuedRequests(int backlog) {
         detector.recordDelay(RequestScheduler.getQueueDelayNanos());
-        detector.endInterval(arrivalCount.sum() < COLD_ARRIVAL_COUNT ? 0 : backlog);
-        Duration maxBurst = detector.isOverloaded() ? Duration.ZERO : MAX_BURST;
-        SHORT_WORKLOADS.forEach(workload -> getQueue(workload).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT));
+        if (arrivalCount.sum() >= COLD_ARRIVAL_COUNT) {
+            detector.endInterval(backlog);
+        }
+        for (Workload workload : SHORT_WORKLOADS) {
+            if (detector.isOverloaded()) {
+                getQueue(workload).shedStandingQueues(Duration.ZERO, OVERLOAD_QUEUE_TIMEOUT);
+            } else {
+                getQueue(workload).shedStandingQueues(MAX_BURST, LASTING_QUEUE_TIMEOUT);
+            }
+        }
         getQueue(Workload.BROWSE).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
     }
 

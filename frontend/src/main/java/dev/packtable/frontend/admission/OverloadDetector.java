@@ -1,7 +1,6 @@
 package dev.packtable.frontend.admission;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,24 +8,33 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Decides whether requests arrive faster than the front end serves them. Thread-safe. See journal/load-shedding.md.
  *
- * <p>Overload starts when requests have kept starting late while the backlog grew. A burst, or the backlog of a leader
- * election, delays requests too, but then the backlog shrinks. Overload ends after two seconds without a late request.
+ * <p>Overload starts when the delay is long, and the backlog has grown in proportion to the time for which requests have been
+ * late. A burst or a leader election leaves a backlog that shrinks, and clients in a closed loop one that stops growing.
+ * Overload ends after two seconds without a late request.
  */
 final class OverloadDetector {
     /** The queueing delay at which load shedding holds an overloaded front end. */
     static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-    static final long MIN_OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    static final int WINDOW_INTERVAL_COUNT = 6;
+    static final long MIN_OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final int MIN_LATE_INTERVAL_COUNT = 6;
     static final int RECOVERY_INTERVAL_COUNT = 20;
 
     /** Refusing helps nobody if a few requests are slow, as on a machine that is busy with something else. */
     static final int MIN_BACKLOG_GROWTH = 64;
 
-    private record Interval(long maxDelayNanos, int backlog) {}
+    /** Bounds the history, so that an overload that starts beside a closed loop is found within seconds. */
+    private static final int MAX_LATE_INTERVAL_COUNT = 80;
+
+    /** Under overload, a few intervals can pass in which no request starts. */
+    private static final int MAX_PUNCTUAL_INTERVAL_COUNT = 3;
 
     private final AtomicLong maxDelayNanos = new AtomicLong();
-    private final Deque<Interval> window = new ArrayDeque<>();
+
+    /** The backlog of each interval since requests became late, the oldest first. */
+    private final List<Integer> backlogs = new ArrayList<>();
+
+    private int punctualIntervalCount;
     private volatile int remainingIntervalCount;
 
     boolean isOverloaded() {
@@ -42,25 +50,35 @@ final class OverloadDetector {
 
     /** Ends an interval of 100 ms. {@code backlog} counts the clients that are connected or being served. */
     synchronized void endInterval(int backlog) {
-        Interval last = new Interval(maxDelayNanos.getAndSet(0), backlog);
-        window.addLast(last);
-        if (window.size() > WINDOW_INTERVAL_COUNT) {
-            window.removeFirst();
+        long delayNanos = maxDelayNanos.getAndSet(0);
+        boolean isLate = delayNanos > TARGET_DELAY_NANOS;
+        punctualIntervalCount = isLate ? 0 : Math.min(punctualIntervalCount + 1, MAX_PUNCTUAL_INTERVAL_COUNT + 1);
+        if (isOverloaded() || punctualIntervalCount > MAX_PUNCTUAL_INTERVAL_COUNT) {
+            backlogs.clear();
+        } else if (isLate || !backlogs.isEmpty()) {
+            backlogs.add(backlog);
         }
-        boolean isLate = isOverloaded() ? last.maxDelayNanos() > TARGET_DELAY_NANOS : hasGrowingQueue(last);
-        remainingIntervalCount = isLate ? RECOVERY_INTERVAL_COUNT : Math.max(0, remainingIntervalCount - 1);
+        if (backlogs.size() > MAX_LATE_INTERVAL_COUNT) {
+            backlogs.removeFirst();
+        }
+        boolean hasExcess = isOverloaded() ? isLate : delayNanos > MIN_OVERLOAD_DELAY_NANOS && isBacklogGrowing();
+        remainingIntervalCount = hasExcess ? RECOVERY_INTERVAL_COUNT : Math.max(0, remainingIntervalCount - 1);
     }
 
-    private boolean hasGrowingQueue(Interval last) {
-        long lateCount = window.stream()
-                .filter(interval -> interval.maxDelayNanos() > TARGET_DELAY_NANOS)
-                .count();
-        // A fixed number of clients that start together is a step, and refusing them would only make them retry.
-        Interval middle = List.copyOf(window).get(window.size() / 2);
-        return last.maxDelayNanos() > MIN_OVERLOAD_DELAY_NANOS
-                && 2 * lateCount > WINDOW_INTERVAL_COUNT
-                && last.backlog() - window.getFirst().backlog() >= MIN_BACKLOG_GROWTH
-                && last.backlog() - middle.backlog() >= MIN_BACKLOG_GROWTH / 2
-                && window.stream().allMatch(interval -> interval.backlog() <= last.backlog());
+    /** A constant excess of arrivals doubles the backlog in the second half of the late intervals, and adds a third in the last quarter. */
+    private boolean isBacklogGrowing() {
+        int count = backlogs.size();
+        if (count < MIN_LATE_INTERVAL_COUNT) {
+            return false;
+        }
+        int backlog = backlogs.getLast();
+        int firstHalfPeak = findPeak(count / 2);
+        return backlog - firstHalfPeak >= Math.max(MIN_BACKLOG_GROWTH, firstHalfPeak / 2)
+                && backlog >= findPeak(count * 3 / 4) * 9 / 8
+                && backlog == findPeak(count);
+    }
+
+    private int findPeak(int intervalCount) {
+        return backlogs.subList(0, intervalCount).stream().reduce(0, Math::max);
     }
 }

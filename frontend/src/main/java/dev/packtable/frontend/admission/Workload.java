@@ -12,6 +12,9 @@ public enum Workload {
     /** Large shallow or incremental packs. */
     FETCH(Duration.ofMinutes(5)),
     PUSH(Duration.ofSeconds(10)),
+
+    /** Small pushes that only wait for their commit. One that finds no free slot here keeps that of {@link #PUSH}. */
+    COMMIT(Duration.ZERO),
     /** API calls that read commits, trees and files. */
     BROWSE(Duration.ofSeconds(10)),
     /** The reads of pre-receive callbacks, for which pushes wait. */

@@ -68,6 +68,14 @@ public final class ActiveRequest {
         repositoryListener = listener;
     }
 
+    /** See {@link RequestContext#startCommitWait}. */
+    public void setCommitWaitListener(Runnable listener) {
+        RequestContext current = context;
+        if (current != null) {
+            current.setCommitWaitListener(listener);
+        }
+    }
+
     /** Runs {@code handler} on the request's main thread. The transport has already delayed it by {@code priorDelayNanos}. */
     public void startThread(long priorDelayNanos, Runnable handler) {
         long submitNanos = System.nanoTime();

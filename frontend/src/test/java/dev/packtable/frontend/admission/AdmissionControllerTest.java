@@ -9,6 +9,7 @@ import dev.packtable.frontend.request.RequestTracker;
 import dev.packtable.frontend.usage.ClusterRateLimits;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,8 +84,39 @@ final class AdmissionControllerTest {
                 .hasSize(2);
     }
 
+    @Test
+    void pushesThatWaitForTheirCommitLeaveTheirSlotsToOthers() {
+        try {
+            for (int i = 0; i < 34; i++) {
+                startRequest(permit -> {
+                    permit.acquireSlot(Workload.PUSH);
+                    RequestContext.startCommitWait();
+                });
+                int expectedCount = i + 1;
+                await().pollInterval(Duration.ofMillis(1))
+                        .until(() -> admission.getQueue(Workload.COMMIT).getRunningCount() == expectedCount);
+            }
+            FairQueue<AdmissionPermit> pushes = admission.getQueue(Workload.PUSH);
+            await().until(() -> pushes.getRunningCount() == 0);
+
+            CompletableFuture<Boolean> waitStart = new CompletableFuture<>();
+            startRequest(permit -> {
+                permit.acquireSlot(Workload.PUSH);
+                RequestContext.startCommitWait();
+                waitStart.complete(true);
+            });
+
+            assertThat(waitStart).succeedsWithin(TIMEOUT);
+            assertThat(pushes.getRunningCount())
+                    .as("pushes beyond two thirds of 50 commit slots")
+                    .isEqualTo(1);
+        } finally {
+            testEnd.complete(true);
+        }
+    }
+
     private void growBacklog(int connectionsPerInterval, long delayNanos) {
-        for (int i = 1; i <= OverloadDetector.WINDOW_INTERVAL_COUNT; i++) {
+        for (int i = 1; i <= OverloadDetector.MIN_LATE_INTERVAL_COUNT; i++) {
             for (int count = 0; count < connectionsPerInterval; count++) {
                 admission.getShedder().admitConnection(delayNanos);
             }
@@ -99,13 +132,20 @@ final class AdmissionControllerTest {
     }
 
     private ActiveRequest startStalledDownload(long queryBytes) {
+        return startRequest(permit -> {
+            permit.acquireSlot(Workload.DOWNLOAD);
+            RequestMemory.reserveMemory(queryBytes);
+        });
+    }
+
+    /** The request runs {@code start}, and then waits for its client until the test ends. */
+    private ActiveRequest startRequest(Consumer<AdmissionPermit> start) {
         ActiveRequest request = new ActiveRequest("test", new TestConnection());
         request.startThread(
                 0,
-                () -> tracker.trackRequest(request, "archive", () -> {
+                () -> tracker.trackRequest(request, "test", () -> {
                     try (AdmissionPermit permit = admission.createPermit(request, "alice", "acme/app")) {
-                        permit.acquireSlot(Workload.DOWNLOAD);
-                        RequestMemory.reserveMemory(queryBytes);
+                        start.accept(permit);
                         request.waitForClient(testEnd::join);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
