@@ -18,6 +18,7 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.store.support.SharedReads;
 import dev.packtable.table.Condition;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
@@ -56,6 +57,7 @@ final class NameRegistry {
     private final SharedCache cache;
     private final StoreRuntime runtime;
     private final NameHistory history;
+    private final SharedReads sharedReads;
 
     NameRegistry(StoreServices services, Tables tables, SharedCache cache, StoreRuntime runtime) {
         this.services = services;
@@ -63,6 +65,7 @@ final class NameRegistry {
         chunks = tables.chunks();
         this.cache = cache;
         this.runtime = runtime;
+        sharedReads = new SharedReads(runtime);
         history = new NameHistory(
                 metadata, cache, runtime, name -> tryResolveName(name).map(ResolvedName::state));
     }
@@ -273,7 +276,9 @@ final class NameRegistry {
     }
 
     private Optional<RepositoryState> findRepository(RepositoryName name, MemberId id) {
-        return RepositoryState.read(services, id).flatMap(state -> followMoves(name, state));
+        return sharedReads
+                .read(new StateQuery(id), () -> RepositoryState.read(services, id))
+                .flatMap(state -> followMoves(name, state));
     }
 
     private Optional<RepositoryState> followMoves(RepositoryName name, RepositoryState state) {
@@ -283,7 +288,9 @@ final class NameRegistry {
     }
 
     private Optional<Reservation> readReservation(RepositoryName name) {
-        return metadata.readCell(getPartition(name), toKey(name)).map(Reservation::parse);
+        return sharedReads.read(
+                new ReservationQuery(name),
+                () -> metadata.readCell(getPartition(name), toKey(name)).map(Reservation::parse));
     }
 
     private WriteResult writeIfUnchanged(RepositoryName name, long version, Mutation mutation) {
@@ -320,6 +327,10 @@ final class NameRegistry {
             return Condition.requireAbsent(PoolCell.NAME_FENCE.getKey(nonce));
         }
     }
+
+    private record StateQuery(MemberId id) implements SharedReads.Key<Optional<RepositoryState>> {}
+
+    private record ReservationQuery(RepositoryName name) implements SharedReads.Key<Optional<Reservation>> {}
 
     /** {@code deletionFence} rises with each recovery of a metadata tablet. */
     private record NameKey(RepositoryName name, long deletionFence) implements SharedCache.Key<MemberId> {

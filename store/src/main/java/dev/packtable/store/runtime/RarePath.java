@@ -2,6 +2,7 @@ package dev.packtable.store.runtime;
 
 /** Code that only a race or a fault reaches. The simulation fails if one of these never runs. */
 public enum RarePath {
+    READ_IS_SHARED,
     NAME_HISTORY_EXPIRES,
     PUSH_REUSES_STAGED_WORK,
     PUSH_DISCARDS_STAGED_WORK,
