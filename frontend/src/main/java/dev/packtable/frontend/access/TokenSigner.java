@@ -2,6 +2,8 @@ package dev.packtable.frontend.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -17,6 +19,7 @@ import com.nimbusds.jwt.proc.ExpiredJWTException;
 import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.InvalidRequestException;
 import java.math.BigDecimal;
+import java.security.MessageDigest;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and verifies tokens: JWTs, signed with HS256, that carry a {@link Grant} and expire. Thread-safe. */
 public final class TokenSigner {
@@ -43,6 +47,31 @@ public final class TokenSigner {
 
     /** No quarantine has this ID, since an ID starts with its creation time. */
     private static final String CLOSED_QUARANTINE_ID = "0".repeat(32);
+
+    /** One git command presents its token at least four times. The cache holds this many characters of tokens. */
+    private static final int MAX_CACHED_TOKEN_LENGTH = 256 << 10;
+
+    /** Compares in constant time, so a lookup reveals nothing of a cached signature. */
+    private record TokenKey(String token) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof TokenKey(String otherToken)
+                    && MessageDigest.isEqual(token.getBytes(UTF_8), otherToken.getBytes(UTF_8));
+        }
+
+        @Override
+        public int hashCode() {
+            return token.hashCode();
+        }
+    }
+
+    private record VerifiedToken(Grant grant, Instant expiry) {}
+
+    private final Cache<TokenKey, VerifiedToken> verifiedTokens = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_TOKEN_LENGTH)
+            .<TokenKey, VerifiedToken>weigher((cacheKey, _) -> cacheKey.token().length())
+            .executor(Runnable::run)
+            .build();
 
     private final SecretKeySpec key;
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -108,6 +137,13 @@ public final class TokenSigner {
      * answered like one whose callback has ended.
      */
     Optional<Grant> verifyToken(String token) {
+        VerifiedToken cached = verifiedTokens.getIfPresent(new TokenKey(token));
+        return cached != null && cached.expiry().isAfter(Instant.now())
+                ? Optional.of(cached.grant())
+                : parseToken(token);
+    }
+
+    private Optional<Grant> parseToken(String token) {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
             boolean isExpired = verifyAndCheckExpiry(jwt);
@@ -127,10 +163,14 @@ public final class TokenSigner {
                     claims.getStringClaim(QUARANTINE_CLAIM),
                     /* excludesPublic= */ false,
                     null);
-            return Optional.of(grant.bindNames(
+            Grant boundGrant = grant.bindNames(
                     payload.get("iat") instanceof Number seconds
                             ? new GrantIssuance(grant.subject(), toEpochMicros(seconds.doubleValue()))
-                            : GrantIssuance.withoutTime(computeFingerprint(jwt))));
+                            : GrantIssuance.withoutTime(computeFingerprint(jwt)));
+            verifiedTokens.put(
+                    new TokenKey(token),
+                    new VerifiedToken(boundGrant, claims.getExpirationTime().toInstant()));
+            return Optional.of(boundGrant);
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();
         }
