@@ -32,6 +32,9 @@ public final class UsageReports implements RequestUsage.Listener {
     static final int KEYS_PER_REPORT = 128;
     private static final int MAX_ENTRY_COUNT = 1_000;
 
+    /** Deleting the expired cells makes storage visit every report. Readers ignore them anyway. */
+    static final Duration CLEAN_UP_INTERVAL = Duration.ofHours(1);
+
     /** The heaviest subjects, and repositories by name. */
     public record Report(Map<String, Usage> subjects, Map<String, Usage> repositories) {
         /** Returns the entries of {@code scope} by descending CPU time. */
@@ -59,6 +62,7 @@ public final class UsageReports implements RequestUsage.Listener {
     private final UsageWindow repositories = new UsageWindow();
     private final Deque<VersionSample> versionSamples = new ArrayDeque<>();
     private volatile boolean hasOwnCell;
+    private volatile long nextCleanUpNanos;
 
     /** Cells up to this version are older than the window. Their front ends have stopped. */
     private volatile long expiredVersion;
@@ -68,6 +72,7 @@ public final class UsageReports implements RequestUsage.Listener {
         this.table = table;
         this.ownKey = UsageCells.getReportKey(instanceId);
         this.nanoClock = nanoClock;
+        nextCleanUpNanos = nanoClock.getAsLong();
     }
 
     @Override
@@ -97,12 +102,17 @@ public final class UsageReports implements RequestUsage.Listener {
             return;
         }
         hasOwnCell = true;
-        table.write(
-                UsageCells.PARTITION,
-                List.of(),
-                List.of(
-                        new Mutation.Delete(UsageCells.REPORTS, expiredVersion),
-                        isEmpty ? Mutation.deleteKey(ownKey) : UsageCells.createPut(ownKey, report)));
+        List<Mutation> mutations = new ArrayList<>();
+        long nowNanos = nanoClock.getAsLong();
+        boolean isCleanUpDue = expiredVersion > 0 && nowNanos - nextCleanUpNanos >= 0;
+        if (isCleanUpDue) {
+            mutations.add(new Mutation.Delete(UsageCells.REPORTS, expiredVersion));
+        }
+        mutations.add(isEmpty ? Mutation.deleteKey(ownKey) : UsageCells.createPut(ownKey, report));
+        table.write(UsageCells.PARTITION, List.of(), mutations);
+        if (isCleanUpDue) {
+            nextCleanUpNanos = nowNanos + CLEAN_UP_INTERVAL.toNanos();
+        }
         hasOwnCell = !isEmpty;
     }
 

@@ -11,6 +11,8 @@ import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class UsageReportsTest {
@@ -72,6 +74,25 @@ final class UsageReportsTest {
 
         first.addUsage("bob", null, ONE_REQUEST);
         runIntervals(1, first);
+        assertThat(readReportCells().cells().getFirst()).hasSize(1);
+    }
+
+    @Test
+    void deletesExpiredReportsOnlyOncePerCleanUpInterval() {
+        Runnable busyInterval = () -> {
+            first.addUsage("bob", null, ONE_REQUEST);
+            runIntervals(1, first);
+        };
+        IntStream.range(0, UsageWindow.INTERVAL_COUNT + 3).forEach(_ -> busyInterval.run());
+        second.addUsage("alice", "acme/app", ONE_REQUEST);
+        runIntervals(1, second);
+
+        IntStream.range(0, 2 * UsageWindow.INTERVAL_COUNT).forEach(_ -> busyInterval.run());
+        assertThat(first.readClusterReport().subjects()).containsOnlyKeys("bob");
+        assertThat(readReportCells().cells().getFirst()).hasSize(2);
+
+        LongStream.range(0, UsageReports.CLEAN_UP_INTERVAL.dividedBy(UsageReports.INTERVAL))
+                .forEach(_ -> busyInterval.run());
         assertThat(readReportCells().cells().getFirst()).hasSize(1);
     }
 
