@@ -115,12 +115,14 @@ paths:
       operationId: list_refs
       summary: List refs.
       parameters:
+        - {name: commit, in: query, description: Adds the commit that each ref peels to., schema: {type: boolean}}
+        - {name: order, in: query, schema: {enum: [name, committer_date], default: name}}
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
         "200":
-          description: One page in name order.
+          description: One page in name order, or with the newest commit first.
           content:
             application/json:
               schema:
@@ -204,6 +206,9 @@ paths:
       summary: List a commit and its ancestors.
       parameters:
         - {name: exclude, in: query, description: A revision whose history is left out., schema: {type: string}}
+        - {name: author, in: query, description: A substring of NAME <EMAIL>., schema: {type: string}}
+        - {name: since, in: query, description: The earliest committer date., schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: The latest committer date., schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Path"
         - $ref: "#/components/parameters/Source"
         - $ref: "#/components/parameters/Revision"
@@ -226,8 +231,9 @@ paths:
       - $ref: "#/components/parameters/Repository"
     get:
       operationId: list_tree
-      summary: List one directory.
+      summary: List one directory, or all files below it.
       parameters:
+        - {name: recursive, in: query, description: Not with last_commit., schema: {type: boolean}}
         - {name: last_commit, in: query, schema: {type: boolean}}
         - {name: size, in: query, schema: {type: boolean}}
         - $ref: "#/components/parameters/Revision"
@@ -244,6 +250,83 @@ paths:
                 properties:
                   entries: {type: array, items: {$ref: "#/components/schemas/TreeEntry"}}
                   next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{repository}/-/grep:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+    get:
+      operationId: search_files
+      summary: Search the text files of a revision.
+      parameters:
+        - {name: pattern, in: query, required: true, description: "Up to 1,000 bytes.", schema: {type: string}}
+        - {name: regex, in: query, description: Whether pattern is in RE2 syntax., schema: {type: boolean}}
+        - {name: ignore_case, in: query, schema: {type: boolean}}
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in the order of git grep. A page can be short or empty before the last one.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  matches:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        path: {type: string}
+                        path_base64: {type: string, description: Only if path is not UTF-8.}
+                        line_number: {type: integer, minimum: 1}
+                        line: {type: string, description: Without its line feed.}
+                        line_base64: {type: string, description: Only if line is not UTF-8.}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{repository}/-/batch:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+    post:
+      operationId: read_batch
+      summary: Get up to 1,000 commits and files. Needs read permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                commits: {type: array, items: {type: string, description: A revision.}}
+                files:
+                  type: array
+                  items:
+                    type: object
+                    properties:
+                      revision: {type: string, default: HEAD}
+                      path: {type: string}
+                      path_base64: {type: string, description: Instead of path.}
+      responses:
+        "200":
+          description: The items in the request's order, with null for each that does not exist.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  commits: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Commit"}, {type: "null"}]}}
+                  files:
+                    type: array
+                    items:
+                      type: [object, "null"]
+                      properties:
+                        path: {type: string}
+                        path_base64: {type: string, description: Only if path is not UTF-8.}
+                        id: {$ref: "#/components/schemas/ObjectId"}
+                        content_base64: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
   /api/v1/repositories/{repository}/-/raw:
@@ -286,6 +369,11 @@ paths:
         - $ref: "#/components/parameters/Source"
         - $ref: "#/components/parameters/Revision"
         - {name: base, in: query, description: "A revision; the first parent by default.", schema: {type: string}}
+        - $ref: "#/components/parameters/Path"
+        - {name: ignore_whitespace, in: query, description: As git diff -w., schema: {type: boolean}}
+        - {name: patch, in: query, description: Whether each file has its patch., schema: {type: boolean, default: true}}
+        - {name: page_size, in: query, description: "Without it, one page has all files.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - $ref: "#/components/parameters/PageToken"
       responses:
         "200":
           description: The changed files.
@@ -298,6 +386,7 @@ paths:
                   commit_id: {$ref: "#/components/schemas/ObjectId"}
                   truncated: {type: boolean}
                   files: {type: array, items: {$ref: "#/components/schemas/FileChange"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
         default: {$ref: "#/components/responses/Problem"}
 
   /api/v1/repositories/{repository}/-/compare:
@@ -330,6 +419,7 @@ paths:
       operationId: get_blame
       summary: Find the commit that last changed each line.
       parameters:
+        - {name: commit, in: query, description: Adds commits., schema: {type: boolean}}
         - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/Path"
       responses:
@@ -340,6 +430,7 @@ paths:
               schema:
                 type: object
                 properties:
+                  commits: {type: array, description: Each commit of ranges once., items: {$ref: "#/components/schemas/Commit"}}
                   ranges:
                     type: array
                     items:
@@ -909,6 +1000,7 @@ components:
         name_base64: {type: string, description: Only if name is not UTF-8.}
         id: {$ref: "#/components/schemas/ObjectId"}
         peeled_id: {$ref: "#/components/schemas/ObjectId"}
+        commit: {description: Only with commit=true., oneOf: [{$ref: "#/components/schemas/Commit"}, {type: "null"}]}
     RefUpdate:
       description: An ID of 40 zeros stands for an absent ref.
       type: object
@@ -941,9 +1033,13 @@ components:
         author: {$ref: "#/components/schemas/Person"}
         committer: {$ref: "#/components/schemas/Person"}
         message: {type: string}
+        signature: {type: string, description: Only if the commit is signed.}
+        signed_payload_base64: {type: string, description: The bytes that signature signs.}
     TreeEntry:
       type: object
       properties:
+        path: {type: string, description: Only with recursive=true.}
+        path_base64: {type: string, description: Only if path is not UTF-8.}
         name: {type: string}
         mode: {type: string}
         type: {enum: [blob, tree, commit]}
@@ -965,7 +1061,7 @@ components:
         change: {enum: [add, modify, delete, rename]}
         old_file: {$ref: "#/components/schemas/FileVersion"}
         new_file: {$ref: "#/components/schemas/FileVersion"}
-        patch: {type: string}
+        patch: {type: string, description: Absent with patch=false.}
         patch_base64: {type: string, description: Only if patch is not UTF-8.}
         added_line_count: {type: [integer, "null"]}
         deleted_line_count: {type: [integer, "null"]}

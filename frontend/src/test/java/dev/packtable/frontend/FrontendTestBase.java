@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,5 +133,31 @@ abstract class FrontendTestBase {
 
     TestFrontend.Response read(String path) throws Exception {
         return frontend.callApi("GET", APP + "/-/" + path, "").assertStatus(200);
+    }
+
+    /** Returns the items of all pages of a listing. {@code path} has a query. */
+    List<JsonNode> readAllPages(String path, String itemsField) throws Exception {
+        List<JsonNode> items = new ArrayList<>();
+        for (String token = ""; token != null; ) {
+            JsonNode page = read(path + "&page_token=" + token).getJson();
+            page.required(itemsField).forEach(items::add);
+            token = page.required("next_page_token").textValue();
+        }
+        return items;
+    }
+
+    /** Returns the exact bytes of a text field, one per character. */
+    static String getBytes(JsonNode item, String field) {
+        return new String(
+                item.has(field + "_base64")
+                        ? Base64.getDecoder().decode(item.get(field + "_base64").asText())
+                        : item.required(field).asText().getBytes(UTF_8),
+                ISO_8859_1);
+    }
+
+    /** Like {@link #runScript}, and returns the exact bytes of the output, one per character. */
+    String readScriptBytes(String script) throws Exception {
+        runScript("{ " + script + "\n} > ../script-output");
+        return Files.readString(directory.resolve("script-output"), ISO_8859_1);
     }
 }

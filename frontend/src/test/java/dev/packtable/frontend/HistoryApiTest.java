@@ -8,13 +8,17 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.AdmissionLimits;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectInserter;
@@ -68,6 +72,55 @@ final class HistoryApiTest extends FrontendTestBase {
             }
             assertBlameEqualsGit(tip, file);
         }
+    }
+
+    @Test
+    void filtersLogByAuthorAndDate() throws Exception {
+        Random random = new Random(2);
+        importHistory(Pattern.compile("committer A <a@example.com> ([0-9]+)")
+                .matcher(generateHistory(random))
+                .replaceAll(match -> "author Zoë.%d <u%d@example.com> 5 +0000\ncommitter A <a@example.com> %d"
+                        .formatted(
+                                random.nextInt(3),
+                                random.nextInt(9),
+                                Integer.parseInt(match.group(1))
+                                        + 1_000_000_000
+                                        - (random.nextInt(20) == 0 ? 30 : 0))));
+
+        for (int sample = 0; sample < 20; sample++) {
+            String author = List.of("", "ë.1", "2 <u", "u7@example.com>", "Zo..", "zoë", "5 +")
+                    .get(sample % 7);
+            Instant since = Instant.ofEpochSecond(1_001_000_000 + random.nextInt(COMMIT_COUNT - 20));
+            Instant until = since.plusSeconds(random.nextInt(COMMIT_COUNT));
+            String path = sample % 3 == 0 ? "a" : "";
+            Files.writeString(directory.resolve("author"), author);
+
+            assertThat(readLog("revision=c119&path=%s&author=%s&since=%s&until=%s"
+                            .formatted(
+                                    path,
+                                    URLEncoder.encode(author, UTF_8),
+                                    since.minusMillis(500),
+                                    until.atOffset(ZoneOffset.ofHours(2)))))
+                    .as("sample %d", sample)
+                    .isEqualTo(
+                            runScript("git rev-list -F --author=\"$(cat ../author)\" --since=%s --until=%s c119 -- %s"
+                                    .formatted(since, until, path)));
+        }
+        assertThat(readLog("revision=c119&author=Zo").lines()).hasSizeGreaterThan(40);
+        frontend.callApi("GET", APP + "/-/log?since=yesterday", "").assertStatus(400);
+    }
+
+    @Test
+    void blameListsEachCommitOnce() throws Exception {
+        String firstId = commitFile("file", "a\nb\nc\n");
+        String secondId = commitFile("file", "a\nB\nc\n");
+        pushAll();
+
+        assertThat(read("blame?path=file&commit=true").getJson().get("commits"))
+                .containsExactly(
+                        read("commit?revision=" + firstId).getJson(),
+                        read("commit?revision=" + secondId).getJson());
+        assertThat(read("blame?path=file").getJson().has("commits")).isFalse();
     }
 
     /** The excluded commits are older than the merge, so git simplifies it before it learns that its parent is excluded. */
@@ -196,14 +249,9 @@ final class HistoryApiTest extends FrontendTestBase {
     }
 
     private String readLog(String query) throws Exception {
-        List<String> ids = new ArrayList<>();
-        for (String token = ""; token != null; ) {
-            JsonNode page =
-                    read("log?page_size=20&" + query + "&page_token=" + token).getJson();
-            ids.addAll(page.findValuesAsText("id"));
-            token = page.get("next_page_token").textValue();
-        }
-        return String.join("\n", ids);
+        return readAllPages("log?page_size=20&" + query, "commits").stream()
+                .map(commit -> commit.get("id").asText())
+                .collect(Collectors.joining("\n"));
     }
 
     private void importHistory(String commands) throws Exception {

@@ -72,6 +72,35 @@ final class LargeTreeTest extends FrontendTestBase {
     }
 
     @Test
+    void pagesBillionFiles() throws Exception {
+        pushNestedTree(9);
+
+        for (String listing : List.of("tree?recursive=true", "grep?pattern=first")) {
+            String token = read(listing + "&page_size=1000")
+                    .getJson()
+                    .get("next_page_token")
+                    .asText();
+            assertThat(read(listing + "&page_size=1&page_token=" + token)
+                            .getJson()
+                            .findValuesAsText("path"))
+                    .containsExactly("0/0/0/0/0/1/0/0/0/README");
+        }
+        var page = read("grep?pattern=absent").getJson();
+        assertThat(page.get("matches")).isEmpty();
+        assertThat(page.get("next_page_token").isTextual()).isTrue();
+    }
+
+    @Test
+    void pagesDiffPastLimitOfUnpagedDiff() throws Exception {
+        pushNestedTree(4);
+
+        assertThat(readAllPages("diff?patch=false&page_size=1000&path=", "files"))
+                .hasSize(10_000);
+        assertThat(read("diff?page_size=1").getJson().get("truncated").asBoolean())
+                .isFalse();
+    }
+
+    @Test
     void detectsRenamesAmongThousandsOfEqualFiles() throws Exception {
         String treeId = runGit("-C work rev-parse " + pushNestedTree(3) + "^{tree}");
         String commitId = "main";

@@ -110,10 +110,10 @@ final class ReadApiTest extends FrontendTestBase {
 
     @Test
     void refusesQueryParameterThatItWouldIgnore() throws Exception {
-        assertThat(frontend.callApi("GET", APP + "/-/log?author=me", "")
+        assertThat(frontend.callApi("GET", APP + "/-/log?committer=me", "")
                         .assertStatus(400)
                         .getText())
-                .contains("unknown query parameter 'author'");
+                .contains("unknown query parameter 'committer'");
     }
 
     @ParameterizedTest

@@ -29,7 +29,12 @@ public interface History {
     int countCommits(ObjectId tip, ObjectId excluded);
 
     /** Returns the commits of {@code git log EXCLUDED..TIP -- PATH}, lazily. An empty path selects every commit. */
-    Stream<ObjectId> streamCommits(ObjectId tip, @Nullable ObjectId excluded, String path);
+    default Stream<ObjectId> streamCommits(ObjectId tip, @Nullable ObjectId excluded, String path) {
+        return streamCommits(tip, excluded, path, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    /** The same with {@code --since} and {@code --until}, which are inclusive and in epoch seconds. */
+    Stream<ObjectId> streamCommits(ObjectId tip, @Nullable ObjectId excluded, String path, long since, long until);
 
     /** Like {@link #streamCommits}, but follows every parent of a merge, as {@code --full-history} does. */
     Stream<ObjectId> streamFullHistory(ObjectId tip, ObjectId excluded, String path);
@@ -39,6 +44,9 @@ public interface History {
 
     /** Like {@link #findLastChange} for several entries of one directory, in one walk. Both maps are by name. */
     Map<String, ObjectId> findLastCommits(ObjectId tip, String directory, Map<String, TreeEntry> entries);
+
+    /** Returns the first {@code limit} refs that start with {@code prefix} and follow {@code after} in {@link DatedRef#NEWEST_FIRST}. */
+    List<DatedRef> listRefsByDate(String prefix, boolean includesHidden, @Nullable DatedRef after, int limit);
 
     /** Returns the reachable objects whose ID starts with {@code prefix}, each with its type. */
     Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix);

@@ -125,6 +125,9 @@ public interface Repository {
      */
     History openHistory(Repository source);
 
+    /** Reads nothing. */
+    BulkReader openBulkReader();
+
     /**
      * Returns, in order, up to {@code limit} entries of the ref log that follow {@code afterSequence}. Only an empty result
      * means that there are no more.

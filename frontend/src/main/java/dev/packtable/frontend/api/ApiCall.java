@@ -14,6 +14,10 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RequestMemory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jgit.lib.Constants;
@@ -22,6 +26,7 @@ import org.eclipse.jgit.lib.Constants;
 record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authenticator authenticator) {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 1_000;
+    private static final int MAX_QUERY_BODY_BYTES = 1 << 20;
     private static final int MAX_LARGE_BODY_BYTES = 16 << 20;
 
     RepositoryName getRepositoryName() {
@@ -79,6 +84,17 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
      * push slot, and memory for the parsed copies.
      */
     <T> T readLargeBody(Class<T> type) throws IOException {
+        return parseBody(receiveDocument(MAX_LARGE_BODY_BYTES, Workload.PUSH), type);
+    }
+
+    /** Like {@link #readLargeBody} for a read, which needs no token. */
+    <T> T readQueryBody(Class<T> type) throws IOException {
+        T body = Json.parseDocument(receiveDocument(MAX_QUERY_BODY_BYTES, Workload.BROWSE), type);
+        readCurrentGrant();
+        return body;
+    }
+
+    private byte[] receiveDocument(int maxBytes, Workload workload) throws IOException {
         permit.releaseSlot();
         InputStream input = new ProxyInputStream(exchange.getRequestBody()) {
             @Override
@@ -86,10 +102,10 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
                 RequestMemory.reserveInputMemory(2L * Math.max(0, byteCount));
             }
         };
-        byte[] document = Json.readDocument(input, MAX_LARGE_BODY_BYTES);
-        permit.acquireSlot(Workload.PUSH);
+        byte[] document = Json.readDocument(input, maxBytes);
+        acquireSlot(workload);
         RequestMemory.reserveInputMemory(2L * document.length);
-        return parseBody(document, type);
+        return document;
     }
 
     private <T> T parseBody(byte[] document, Class<T> type) {
@@ -109,11 +125,37 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     }
 
     boolean getFlag(String name) {
-        return switch (exchange.getQueryParameter(name, "false")) {
+        return getFlag(name, /* defaultValue= */ false);
+    }
+
+    boolean getFlag(String name, boolean defaultValue) {
+        return switch (exchange.getQueryParameter(name, Boolean.toString(defaultValue))) {
             case "true" -> true;
             case "false" -> false;
             default -> throw new InvalidRequestException(name + " must be true or false");
         };
+    }
+
+    Optional<Instant> findTime(String name) {
+        // A plus sign that is not percent-encoded arrives as a space.
+        String text = exchange.getQueryParameter(name, "").replaceFirst(" (?=[0-9]{2}:[0-9]{2}$)", "+");
+        try {
+            return text.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(OffsetDateTime.parse(text).toInstant());
+        } catch (DateTimeParseException e) {
+            throw new InvalidRequestException(name + " must be an RFC 3339 time, such as 2024-01-31T12:00:00Z", e);
+        }
+    }
+
+    String getPath() {
+        return exchange.getQueryParameter("path", "");
+    }
+
+    /** Returns a path that selects a file or all below a directory, without a trailing slash. */
+    String getPathFilter() {
+        String path = getPath();
+        return path.endsWith("/") ? path.substring(0, path.length() - 1) : path;
     }
 
     String getRevision() {

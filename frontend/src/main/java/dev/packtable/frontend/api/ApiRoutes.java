@@ -40,10 +40,13 @@ public final class ApiRoutes {
     private static final String SUBJECT_LIMIT = "/limits/subjects/{subject}";
     private static final String REPOSITORY_LIMIT = "/limits/repositories/{id}";
     private static final String PAGING = "page_size&page_token";
+    private static final String BATCH_KIND = "read_batch";
     private static final Set<String> BROWSE_KINDS = Set.of(
             "get_commit",
             "list_commits",
             "list_tree",
+            "search_files",
+            BATCH_KIND,
             "get_blob",
             "get_object",
             "get_diff",
@@ -80,6 +83,7 @@ public final class ApiRoutes {
         CommitEndpoints commits =
                 new CommitEndpoints(access, pushAuthorizer, new TipQueue(access, pushAuthorizer, metadata, metrics));
         BrowseEndpoints browse = new BrowseEndpoints(access);
+        TreeEndpoints trees = new TreeEndpoints(access);
         PoolEndpoints pools = new PoolEndpoints(store);
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
         TransferRecordEndpoints records = new TransferRecordEndpoints(metadata);
@@ -91,7 +95,11 @@ public final class ApiRoutes {
                 createRoute(PATCH, REPOSITORY, "update_repository", repositories::updateRepository),
                 createRoute(DELETE, REPOSITORY, "delete_repository", repositories::deleteRepository),
                 createRoute(POST, REPOSITORY + "/-/maintenance", "run_maintenance", maintenance::runMaintenance),
-                createRoute(GET, REPOSITORY + "/-/refs?prefix&" + PAGING, "list_refs", refs::listRefs),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/refs?prefix&commit&order&" + PAGING,
+                        "list_refs",
+                        new RefListEndpoint(access)::listRefs),
                 createRoute(POST, REPOSITORY + "/-/refs", "update_refs", refs::updateRefs),
                 createRoute(
                         GET,
@@ -102,24 +110,37 @@ public final class ApiRoutes {
                 createRoute(GET, REPOSITORY + "/-/commit?revision", "get_commit", browse::getCommit),
                 createRoute(
                         GET,
-                        REPOSITORY + "/-/log?revision&exclude&path&source&" + PAGING,
+                        REPOSITORY + "/-/log?revision&exclude&path&source&author&since&until&" + PAGING,
                         "list_commits",
                         makePreemptible(browse::listCommits)),
                 createRoute(
                         GET,
-                        REPOSITORY + "/-/tree?revision&path&size&last_commit&" + PAGING,
+                        REPOSITORY + "/-/tree?revision&path&size&last_commit&recursive&" + PAGING,
                         "list_tree",
-                        browse::listTree),
+                        trees::listTree),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/grep?revision&pattern&path&regex&ignore_case&" + PAGING,
+                        "search_files",
+                        makePreemptible(trees::searchFiles)),
+                createRoute(POST, REPOSITORY + "/-/batch", BATCH_KIND, new BatchEndpoint(access)::readBatch),
                 createRoute(GET, REPOSITORY + "/-/raw?revision&path", "get_blob", makePreemptible(browse::getBlob)),
                 createRoute(GET, REPOSITORY + "/-/objects/{id}", "get_object", makePreemptible(browse::getObject)),
                 createRoute(
-                        GET, REPOSITORY + "/-/diff?revision&base&source", "get_diff", makePreemptible(browse::getDiff)),
+                        GET,
+                        REPOSITORY + "/-/diff?revision&base&source&path&ignore_whitespace&patch&" + PAGING,
+                        "get_diff",
+                        makePreemptible(browse::getDiff)),
                 createRoute(
                         GET,
                         REPOSITORY + "/-/compare?revision&base&source",
                         "compare_commits",
                         makePreemptible(browse::compareCommits)),
-                createRoute(GET, REPOSITORY + "/-/blame?revision&path", "get_blame", makePreemptible(browse::getBlame)),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/blame?revision&path&commit",
+                        "get_blame",
+                        makePreemptible(browse::getBlame)),
                 createRoute(POST, REPOSITORY + "/-/commits", "create_commit", makePreemptible(commits::createCommit)),
                 createRoute(POST, REPOSITORY + "/-/merge", "merge_revision", makePreemptible(commits::mergeRevision)),
                 createRoute(
@@ -184,7 +205,7 @@ public final class ApiRoutes {
                 exchange.getRequest().getUsage().setRepository(target);
             }
             Grant grant = authenticator.authenticateRequest(exchange);
-            if (!method.equals(GET)) {
+            if (!method.equals(GET) && !kind.equals(BATCH_KIND)) {
                 grant.requireAuthenticated();
                 refuseBrowserCredentials(exchange);
             }

@@ -3,48 +3,62 @@ package dev.packtable.frontend.api;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.ArchiveFormat;
 import dev.packtable.frontend.browse.ArchiveVersion;
 import dev.packtable.frontend.browse.Blame;
+import dev.packtable.frontend.browse.CommitDiff;
+import dev.packtable.frontend.browse.CommitInfo;
+import dev.packtable.frontend.browse.CommitLister;
+import dev.packtable.frontend.browse.ListingPage;
 import dev.packtable.frontend.browse.RepositoryBrowser;
-import dev.packtable.frontend.request.IoTask;
-import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.History;
-import dev.packtable.store.TreeEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
-/** The read API: commits, logs, comparisons, trees, objects, diffs, blame and archives. */
+/** The read API: commits, logs, comparisons, objects, diffs, blame and archives. */
 final class BrowseEndpoints {
+    private static final int MAX_DIFF_PATH_COUNT = 10_000;
+    private static final int MAX_PAGED_DIFF_PATH_COUNT = 100_000;
 
     record ComparisonJson(@Nullable String mergeBaseId, int aheadCount, int behindCount) {}
 
-    record DiffJson(@Nullable String baseId, String commitId, boolean truncated, Iterator<FileChangeJson> files) {}
+    record DiffJson(
+            @Nullable String baseId,
+            String commitId,
+            boolean truncated,
+            Iterator<FileChangeJson> files,
+            DiffToken nextPageToken) {}
 
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    record TreeEntryJson(
-            String name,
-            @Nullable String nameBase64,
-            String mode,
-            String type,
-            String id,
-            @Nullable Long sizeBytes,
-            @Nullable String lastCommitId) {}
+    /** The token is known only once the page's files have been written. */
+    record DiffToken(CommitPage page, CommitDiff.Patches patches) {
+        @JsonValue
+        @Nullable
+        String formatToken() {
+            OptionalInt index = patches.getNextIndex();
+            return index.isPresent() ? page.formatToken(Integer.toString(index.getAsInt())) : null;
+        }
+    }
+
+    record BlameJson(
+            List<Blame.Range> ranges,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<CommitInfo> commits) {}
 
     private final RepositoryAccess access;
 
@@ -62,13 +76,25 @@ final class BrowseEndpoints {
 
     void listCommits(ApiCall call) throws IOException {
         BrowserPair browsers = openBrowsers(call);
-        String path = getPath(call).replaceFirst("/$", "");
-        CommitPage.sendPage(
-                call,
-                browsers,
-                "commits",
-                (page, limit) ->
-                        browsers.combined().listCommits(page.commit(), page.excluded(), path, page.skipCount(), limit));
+        CommitPage page = CommitPage.parse(call, browsers, "exclude");
+        int pageSize = call.getPageSize();
+        // Commit dates are whole seconds.
+        long since = call.findTime("since")
+                .map(time -> time.minusNanos(1).getEpochSecond() + 1)
+                .orElse(Long.MIN_VALUE);
+        long until = call.findTime("until").map(Instant::getEpochSecond).orElse(Long.MAX_VALUE);
+        if (!ConditionalResponses.trySendNotModified(
+                call, page.commit(), requireNonNullElse(page.base(), ObjectId.zeroId()))) {
+            Stream<ObjectId> ids = browsers.combined()
+                    .getHistory()
+                    .streamCommits(page.commit(), page.base(), call.getPathFilter(), since, until);
+            ListingPage<CommitInfo> commits = new CommitLister(
+                            browsers.combined(), call.exchange().getQueryParameter("author", ""))
+                    .listCommits(ids, page.skipCount(), pageSize);
+            String position = commits.nextPosition();
+            call.sendJson(new Page<>(commits.items(), position == null ? null : page.formatToken(position))
+                    .toJson("commits", commit -> commit));
+        }
     }
 
     void compareCommits(ApiCall call) throws IOException {
@@ -88,25 +114,16 @@ final class BrowseEndpoints {
     void getBlame(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
         RevCommit commit = browser.resolveCommit(call.getRevision());
+        boolean needsCommits = call.getFlag("commit");
         if (!ConditionalResponses.trySendNotModified(call, commit)) {
-            call.sendJson(Map.of("ranges", new Blame(browser).computeRanges(commit, getPath(call))));
-        }
-    }
-
-    void listTree(ApiCall call) throws IOException {
-        BrowserPair browsers = openBrowsers(call);
-        IoTask task = () -> CommitPage.sendPage(
-                call, browsers, "entries", (page, limit) -> readEntries(call, browsers.target(), page, limit));
-        if (call.getFlag("last_commit")) {
-            call.permit().runWithCpuPermit(task);
-        } else {
-            task.run();
+            List<Blame.Range> ranges = new Blame(browser).computeRanges(commit, call.getPath());
+            call.sendJson(new BlameJson(ranges, needsCommits ? describeCommits(browser, ranges) : null));
         }
     }
 
     void getBlob(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        ObjectId id = browser.resolveBlob(browser.resolveCommit(call.getRevision()), getPath(call));
+        ObjectId id = browser.resolveBlob(browser.resolveCommitOrTree(call.getRevision()), call.getPath());
         ConditionalResponses.sendObject(call, id, browser.getObject(id));
     }
 
@@ -118,19 +135,30 @@ final class BrowseEndpoints {
 
     void getDiff(ApiCall call) throws IOException {
         BrowserPair browsers = openBrowsers(call);
-        RevCommit commit = browsers.source().resolveCommit(call.getRevision());
-        String baseRevision = call.exchange().getQueryParameter("base", "");
-        ObjectId firstParent = commit.getParentCount() == 0 ? null : commit.getParent(0);
-        ObjectId base = baseRevision.isEmpty() ? firstParent : browsers.target().resolveCommit(baseRevision);
+        CommitPage page = CommitPage.parse(call, browsers, "base");
+        RevCommit commit = page.commit();
+        ObjectId base = page.base() != null || commit.getParentCount() == 0 ? page.base() : commit.getParent(0);
+        boolean isPaged = !call.exchange().getQueryParameter("page_size", "").isEmpty()
+                || !call.getPagePosition().isEmpty();
+        int fileCount = isPaged ? call.getPageSize() : MAX_DIFF_PATH_COUNT;
+        CommitDiff.Options options = new CommitDiff.Options(
+                call.getPathFilter(),
+                isPaged ? MAX_PAGED_DIFF_PATH_COUNT : MAX_DIFF_PATH_COUNT,
+                call.getFlag("ignore_whitespace"),
+                call.getFlag("patch", /* defaultValue= */ true));
         if (!ConditionalResponses.trySendNotModified(call, commit, requireNonNullElse(base, ObjectId.zeroId()))) {
-            RepositoryBrowser.Diff diff = browsers.combined().computeDiff(base, commit);
+            CommitDiff diff = new CommitDiff(browsers.combined(), base, commit, options);
+            CommitDiff.Patches patches = diff.readPatches(page.skipCount(), fileCount);
+            Iterator<FileChangeJson> files = Stream.generate(() -> patches)
+                    .takeWhile(Iterator::hasNext)
+                    .map(remaining -> FileChangeJson.from(remaining.next(), options.needsText(), browsers.combined()))
+                    .iterator();
             call.sendJson(new DiffJson(
                     base == null ? null : base.name(),
                     commit.name(),
                     diff.isTruncated(),
-                    diff.patches()
-                            .map(patch -> FileChangeJson.from(patch, browsers.combined()))
-                            .iterator()));
+                    files,
+                    new DiffToken(page, patches)));
         }
     }
 
@@ -159,26 +187,19 @@ final class BrowseEndpoints {
         }
     }
 
-    private static List<TreeEntryJson> readEntries(
-            ApiCall call, RepositoryBrowser browser, CommitPage page, int limit) {
-        Map<String, TreeEntry> entries = new LinkedHashMap<>();
-        browser.listTree(page.commit(), getPath(call), page.skipCount(), limit)
-                .forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
-        Map<String, ObjectId> lastCommits = call.getFlag("last_commit")
-                ? browser.getHistory().findLastCommits(page.commit(), getPath(call), entries)
-                : Map.of();
-        Predicate<TreeEntry> hasSize = call.getFlag("size") ? TreeEntry::isBlob : _ -> false;
-        browser.prefetchObjects(entries.values().stream().filter(hasSize).map(TreeEntry::id));
-        List<TreeEntryJson> items = new ArrayList<>();
-        entries.forEach((name, entry) -> items.add(new TreeEntryJson(
-                Latin1Strings.toText(name),
-                Latin1Strings.toBase64UnlessUtf8(name),
-                entry.formatMode(),
-                Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()),
-                entry.id().name(),
-                hasSize.test(entry) ? browser.getObject(entry.id()).getSize() : null,
-                lastCommits.containsKey(name) ? lastCommits.get(name).name() : null)));
-        return items;
+    private static List<CommitInfo> describeCommits(RepositoryBrowser browser, List<Blame.Range> ranges)
+            throws IOException {
+        List<ObjectId> ids = ranges.stream()
+                .map(Blame.Range::commitId)
+                .distinct()
+                .map(ObjectId::fromString)
+                .toList();
+        browser.prefetchObjects(ids.stream());
+        List<CommitInfo> commits = new ArrayList<>();
+        for (ObjectId id : ids) {
+            commits.add(browser.describeCommit(id));
+        }
+        return commits;
     }
 
     private BrowserPair openBrowsers(ApiCall call) {
@@ -187,9 +208,5 @@ final class BrowseEndpoints {
 
     private RepositoryBrowser openBrowser(ApiCall call) {
         return openBrowsers(call).target();
-    }
-
-    private static String getPath(ApiCall call) {
-        return call.exchange().getQueryParameter("path", "");
     }
 }

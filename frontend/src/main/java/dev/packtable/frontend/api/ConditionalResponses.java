@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Entity tags and byte ranges, as in RFC 9110. Callers authorize the request first. */
 final class ConditionalResponses {
-    private static final long MAX_SMALL_OBJECT_BYTES = 4 << 20;
+    static final long MAX_SMALL_OBJECT_BYTES = 4 << 20;
     private static final Pattern RANGE_SYNTAX =
             Pattern.compile("bytes=(?:([0-9]{1,18})-([0-9]{1,18})?|-([0-9]{1,18}))");
 

@@ -15,7 +15,7 @@ record FileChangeJson(
         @Nullable FileVersion newFile,
         @Nullable Integer addedLineCount,
         @Nullable Integer deletedLineCount,
-        String patch,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String patch,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String patchBase64) {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record FileVersion(
@@ -25,7 +25,7 @@ record FileChangeJson(
             String id,
             @Nullable Long sizeBytes) {}
 
-    static FileChangeJson from(FilePatch patch, RepositoryBrowser browser) {
+    static FileChangeJson from(FilePatch patch, boolean needsText, RepositoryBrowser browser) {
         PathChange change = patch.change();
         return new FileChangeJson(
                 change.isAddition() ? "add" : change.isDeletion() ? "delete" : change.isRename() ? "rename" : "modify",
@@ -33,8 +33,8 @@ record FileChangeJson(
                 describeSide(change.newPath(), change.newEntry(), browser),
                 patch.isBinary() ? null : patch.addedLineCount(),
                 patch.isBinary() ? null : patch.deletedLineCount(),
-                Latin1Strings.toText(patch.text()),
-                Latin1Strings.toBase64UnlessUtf8(patch.text()));
+                needsText ? Latin1Strings.toText(patch.text()) : null,
+                needsText ? Latin1Strings.toBase64UnlessUtf8(patch.text()) : null);
     }
 
     private static @Nullable FileVersion describeSide(String path, TreeEntry entry, RepositoryBrowser browser) {

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
@@ -14,7 +13,6 @@ import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
-import dev.packtable.store.Ref;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
@@ -30,27 +28,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists refs, updates them by compare-and-swap, and reads the log of their updates. */
+/** Updates refs by compare-and-swap, and reads the log of their updates. */
 final class RefEndpoints {
     private static final int MAX_UPDATE_COUNT = 1_000;
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    record RefJson(
-            String name,
-            @Nullable String nameBase64,
-            String id,
-            @Nullable String peeledId) {
-        static RefJson from(Ref ref) {
-            return new RefJson(
-                    Latin1Strings.toText(ref.name()),
-                    Latin1Strings.toBase64UnlessUtf8(ref.name()),
-                    ref.id().name(),
-                    ref.peeledId() == null ? null : ref.peeledId().name());
-        }
-    }
 
     /** {@code source} names a repository of the same pool that reaches the new IDs. */
     record UpdateBody(
@@ -88,12 +70,6 @@ final class RefEndpoints {
     RefEndpoints(RepositoryAccess access, PushAuthorizer pushAuthorizer) {
         this.access = access;
         this.pushAuthorizer = pushAuthorizer;
-    }
-
-    void listRefs(ApiCall call) throws IOException {
-        VisibleRefs refs = new VisibleRefs(access.openReadable(call.grant(), call.getRepositoryName()), call.grant());
-        Stream<Ref> matches = refs.streamRefs(call.exchange().getQueryParameter("prefix", ""), call.getPagePosition());
-        call.sendJson(Page.collect(matches, call.getPageSize(), Ref::name).toJson("refs", RefJson::from));
     }
 
     void updateRefs(ApiCall call) throws IOException {

@@ -1,29 +1,36 @@
 package dev.packtable.frontend.browse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.packtable.frontend.request.Latin1Strings;
 import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
-/** A commit, with its text decoded from the commit's own encoding. */
+/** A commit, with its text decoded from the commit's own encoding. Only a signed one has the last two fields. */
 public record CommitInfo(
         String id,
         String treeId,
         List<String> parentIds,
         @Nullable Person author,
         @Nullable Person committer,
-        String message) {
+        String message,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signature,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signedPayloadBase64) {
     /** {@code time} is in ISO 8601 form, with the person's offset. */
     public record Person(String name, String email, String time) {}
 
@@ -33,13 +40,18 @@ public record CommitInfo(
 
     static CommitInfo from(RevCommit commit) {
         RevCommit text = convertToUtf8(commit);
+        Optional<CommitSignature> signed = CommitSignature.parse(commit.getRawBuffer());
         return new CommitInfo(
                 commit.name(),
                 commit.getTree().name(),
                 Arrays.stream(commit.getParents()).map(ObjectId::name).toList(),
                 parsePerson(text::getAuthorIdent),
                 parsePerson(text::getCommitterIdent),
-                text.getFullMessage());
+                text.getFullMessage(),
+                signed.map(parts -> Latin1Strings.toText(parts.signature())).orElse(null),
+                signed.map(parts -> Base64.getEncoder()
+                                .encodeToString(parts.payload().getBytes(ISO_8859_1)))
+                        .orElse(null));
     }
 
     /** Old histories have dates and time zones that {@code java.time} refuses. They must not fail a page of the log. */

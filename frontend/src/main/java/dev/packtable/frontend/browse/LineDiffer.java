@@ -47,21 +47,32 @@ final class LineDiffer {
     }
 
     private final StoreObjectReader reader;
+    private final boolean ignoresWhitespace;
     private final CountingComparator lineComparator = new CountingComparator();
     private long comparisonCount;
     private long comparisonLimit;
 
     LineDiffer(StoreObjectReader reader) {
+        this(reader, /* ignoresWhitespace= */ false);
+    }
+
+    LineDiffer(StoreObjectReader reader, boolean ignoresWhitespace) {
         this.reader = reader;
+        this.ignoresWhitespace = ignoresWhitespace;
     }
 
     /** Applies git's rule. JGit's own also calls a file with a lone CR binary. */
     static boolean isBinary(GitObject blob) {
         try (InputStream content = blob.openStream()) {
-            return new String(content.readNBytes(BINARY_PROBE_BYTES), ISO_8859_1).indexOf(0) >= 0;
+            return isBinary(content.readNBytes(BINARY_PROBE_BYTES));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Like {@link #isBinary(GitObject)}, for the first bytes of a file. */
+    static boolean isBinary(byte[] start) {
+        return new String(start, 0, Math.min(start.length, BINARY_PROBE_BYTES), ISO_8859_1).indexOf(0) >= 0;
     }
 
     /** Returns whether the request has used up its comparisons, so that no further result is minimal. */
@@ -114,10 +125,11 @@ final class LineDiffer {
     private EditList computeEdits(RawText oldText, RawText newText, Purpose purpose) {
         comparisonLimit = Math.min(MAX_REQUEST_COMPARISON_COUNT, comparisonCount + MAX_FILE_COMPARISON_COUNT);
         Map<String, Integer> lineIds = new HashMap<>();
-        ToIntFunction<String> getLineId = line -> lineIds.computeIfAbsent(line, _ -> {
-            reader.reserveWorkingMemory((long) DISTINCT_LINE_OVERHEAD_BYTES * lineIds.size());
-            return lineIds.size();
-        });
+        ToIntFunction<String> getLineId =
+                line -> lineIds.computeIfAbsent(ignoresWhitespace ? removeWhitespace(line) : line, _ -> {
+                    reader.reserveWorkingMemory((long) DISTINCT_LINE_OVERHEAD_BYTES * lineIds.size());
+                    return lineIds.size();
+                });
         reader.reserveWorkingMemory((long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
         DiffSide oldSide = new DiffSide(oldText, getLineId);
         DiffSide newSide = new DiffSide(newText, getLineId);
@@ -145,6 +157,22 @@ final class LineDiffer {
             newSide.alignRuns(oldSide, usesIndentation, _ -> {});
         }
         return oldSide.listEdits(newSide);
+    }
+
+    /** For git, a form feed and a vertical tab are not whitespace. */
+    static boolean isWhitespace(int character) {
+        return character == ' ' || character == '\t' || character == '\r' || character == '\n';
+    }
+
+    private static String removeWhitespace(String line) {
+        StringBuilder rest = new StringBuilder(line.length());
+        for (int i = 0; i < line.length(); i++) {
+            char character = line.charAt(i);
+            if (!isWhitespace(character)) {
+                rest.append(character);
+            }
+        }
+        return rest.toString();
     }
 
     private void recordComparisons(int count) {

@@ -1,43 +1,46 @@
 package dev.packtable.frontend.browse;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.packtable.store.GitObject;
 import dev.packtable.store.TreeEntry;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.eclipse.jgit.diff.DiffEntry;
-import org.eclipse.jgit.diff.DiffFormatter;
 import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
-/** Formats changes as git does. JGit writes the hunks; its headers cannot hold every path. Not thread-safe. */
+/** Formats changes as git does. JGit's headers cannot hold every path. Not thread-safe. */
 final class PatchFormatter {
     private static final int MAX_TEXT_BYTES = 1 << 20;
-    private static final int MAX_FUNCTION_LINE_BYTES = 80;
     private static final String ESCAPED_CHARACTERS = "\007\b\t\n\013\f\r\"\\";
     private static final String ESCAPE_LETTERS = "abtnvfr\"\\";
 
     private final StoreObjectReader reader;
     private final LineDiffer differ;
     private final Predicate<GitObject> isBinary;
+    private final boolean needsHunks;
 
-    PatchFormatter(StoreObjectReader reader, LineDiffer differ) {
-        this(reader, differ, blob -> blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob));
+    /** Without {@code needsHunks}, only the line counts of a patch are complete. */
+    PatchFormatter(StoreObjectReader reader, boolean ignoresWhitespace, boolean needsHunks) {
+        this(
+                reader,
+                new LineDiffer(reader, ignoresWhitespace),
+                blob -> blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob),
+                needsHunks);
     }
 
     /** {@code isBinary} selects the blobs that get no hunks. */
     PatchFormatter(StoreObjectReader reader, LineDiffer differ, Predicate<GitObject> isBinary) {
+        this(reader, differ, isBinary, /* needsHunks= */ true);
+    }
+
+    private PatchFormatter(
+            StoreObjectReader reader, LineDiffer differ, Predicate<GitObject> isBinary, boolean needsHunks) {
+        this.needsHunks = needsHunks;
         this.isBinary = isBinary;
         this.reader = reader;
         this.differ = differ;
@@ -77,9 +80,11 @@ final class PatchFormatter {
                     change, header + "Binary files " + oldLabel + " and " + newLabel + " differ\n", true, 0, 0);
         }
         EditList edits = compareTexts.apply(oldText, newText);
-        String body = edits.isEmpty()
+        String body = edits.isEmpty() || !needsHunks
                 ? ""
-                : formatLabel("--- ", oldLabel) + formatLabel("+++ ", newLabel) + formatHunks(edits, oldText, newText);
+                : formatLabel("--- ", oldLabel)
+                        + formatLabel("+++ ", newLabel)
+                        + new HunkWriter(oldText, newText).formatHunks(edits);
         return new FilePatch(
                 change,
                 header + body,
@@ -129,16 +134,6 @@ final class PatchFormatter {
         return marker + label + (label.contains(" ") ? "\t\n" : "\n");
     }
 
-    private static String formatHunks(EditList edits, RawText oldText, RawText newText) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (DiffFormatter formatter = new HunkFormatter(output, oldText)) {
-            formatter.format(edits, oldText, newText);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return output.toString(ISO_8859_1);
-    }
-
     private static String quotePath(String path) {
         StringBuilder quoted = new StringBuilder();
         path.chars().forEach(character -> {
@@ -152,40 +147,5 @@ final class PatchFormatter {
             }
         });
         return quoted.length() == path.length() ? path : "\"" + quoted + "\"";
-    }
-
-    /** Ends each hunk header with the last earlier line that starts with an identifier. */
-    private static final class HunkFormatter extends DiffFormatter {
-        private static final Pattern FUNCTION_START = Pattern.compile("[A-Za-z_$]");
-
-        private final RawText oldText;
-        private int scannedLineCount;
-        private String functionSuffix = "";
-
-        HunkFormatter(OutputStream output, RawText oldText) {
-            super(output);
-            this.oldText = oldText;
-        }
-
-        @Override
-        protected void writeHunkHeader(int oldStart, int oldEnd, int newStart, int newEnd, String functionName)
-                throws IOException {
-            for (int line = oldStart - 1; line >= scannedLineCount; line--) {
-                String content = ISO_8859_1.decode(oldText.getRawString(line)).toString();
-                if (FUNCTION_START.matcher(content).lookingAt()) {
-                    functionSuffix = " "
-                            + content.substring(0, Math.min(content.length(), MAX_FUNCTION_LINE_BYTES))
-                                    .stripTrailing();
-                    break;
-                }
-            }
-            scannedLineCount = oldStart;
-            String header = "@@ -" + formatRange(oldStart, oldEnd) + " +" + formatRange(newStart, newEnd) + " @@";
-            getOutputStream().write((header + functionSuffix + "\n").getBytes(ISO_8859_1));
-        }
-
-        private static String formatRange(int start, int end) {
-            return end - start == 1 ? Integer.toString(end) : Math.min(start + 1, end) + "," + (end - start);
-        }
     }
 }

@@ -1,22 +1,27 @@
 package dev.packtable.frontend.browse;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.BulkReader;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,11 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one repository's commits, trees and blobs for one request. Revisions and paths are byte strings. Not thread-safe. */
 public final class RepositoryBrowser {
-    private static final int MAX_DIFF_PATH_COUNT = 10_000;
     private static final int MIN_ABBREVIATION_LENGTH = 4;
-
-    /** {@code patches} computes each patch as it is consumed, so that only one is in memory. */
-    public record Diff(Stream<FilePatch> patches, boolean isTruncated) {}
 
     private final Repository repository;
     private final VisibleRefs refs;
@@ -42,6 +43,7 @@ public final class RepositoryBrowser {
     private final TreeReader trees;
     private final History history;
     private final RevWalk walk;
+    private final BulkReader bulkReader;
 
     public RepositoryBrowser(Repository repository, Grant grant) {
         this(repository, repository, new VisibleRefs(repository, grant));
@@ -57,6 +59,7 @@ public final class RepositoryBrowser {
                         : List.of(repository, source));
         trees = new TreeReader(reader);
         walk = new RevWalk(reader);
+        bulkReader = repository.openBulkReader();
     }
 
     /** Returns a browser that also reads the objects of {@code source}, which must be in the same pool. */
@@ -74,46 +77,75 @@ public final class RepositoryBrowser {
 
     /** Returns the commit that a full object ID, a ref name or an abbreviated ID leads to, in that precedence. */
     public RevCommit resolveCommit(String revision) throws IOException {
-        Optional<ObjectId> refTarget = ObjectId.isId(revision)
-                ? Optional.empty()
-                : refs.expandName(revision).stream().findFirst().map(Ref::id);
-        Optional<ObjectId> id = refTarget.or(() -> findId(revision, type -> type == OBJ_COMMIT || type == OBJ_TAG));
-        if (id.isPresent() && walk.peel(walk.parseAny(id.get())) instanceof RevCommit commit) {
-            return commit;
+        return walk.parseCommit(resolveRevision(revision, type -> type == OBJ_COMMIT));
+    }
+
+    /** Like {@link #resolveCommit}, and also accepts a tree or a tag of one. An abbreviated ID never means a tree. */
+    public ObjectId resolveCommitOrTree(String revision) throws IOException {
+        return resolveRevision(revision, type -> type == OBJ_COMMIT || type == OBJ_TREE);
+    }
+
+    /** Returns the objects that those of {@code revisions} that exist lead to, after all tags. It reads them in one batch. */
+    public Map<String, ObjectId> findTargets(List<String> revisions) throws IOException {
+        Map<String, ObjectId> targets = new LinkedHashMap<>();
+        for (String revision : new LinkedHashSet<>(revisions)) {
+            findRevisionId(revision).ifPresent(id -> targets.put(revision, id));
         }
-        throw createNotFound(ObjectId.isId(revision) || id.isPresent() ? "commit" : "ref", revision);
+        reader.prefetchObjects(targets.values().stream());
+        targets.values().removeIf(id -> reader.findObject(id).isEmpty());
+        for (Map.Entry<String, ObjectId> target : targets.entrySet()) {
+            if (getObject(target.getValue()).getType() == OBJ_TAG) {
+                target.setValue(walk.peel(walk.parseAny(target.getValue())).copy());
+            }
+        }
+        return targets;
     }
 
     public CommitInfo describeCommit(ObjectId id) throws IOException {
         return CommitInfo.from(readCommit(id));
     }
 
-    /** Returns a part of {@link History#streamCommits}. */
-    public List<CommitInfo> listCommits(
-            RevCommit tip, @Nullable ObjectId excluded, String path, int skipCount, int limit) throws IOException {
-        List<ObjectId> ids = history.streamCommits(tip, excluded, path)
+    /** Returns null if the reachable object {@code id} is not a commit. */
+    public @Nullable CommitInfo findCommitInfo(ObjectId id) throws IOException {
+        return reader.getObject(id).getType() == OBJ_COMMIT ? describeCommit(id) : null;
+    }
+
+    /** Returns a page of the directory at {@code path} by name, in Git's order. The root's path and the first position are empty. */
+    public ListingPage<Map.Entry<String, TreeEntry>> listDirectory(
+            TreeEntry root, String path, String position, int pageSize) {
+        int skipCount = position.isEmpty() ? 0 : Integer.parseInt(position);
+        var entries = trees.streamEntries(resolveTree(root, path))
                 .skip(skipCount)
-                .limit(limit)
+                .limit(pageSize + 1L)
                 .toList();
-        reader.prefetchObjects(ids.stream());
-        List<CommitInfo> commits = new ArrayList<>();
-        for (ObjectId id : ids) {
-            commits.add(describeCommit(id));
-        }
-        return commits;
+        return entries.size() > pageSize
+                ? new ListingPage<>(entries.subList(0, pageSize), Integer.toString(skipCount + pageSize))
+                : new ListingPage<>(entries, null);
     }
 
-    /** Returns a part of the directory at {@code path}, in Git's order. The root's path is empty. */
-    public List<Map.Entry<String, TreeEntry>> listTree(RevCommit commit, String path, int skipCount, int limit) {
-        TreeEntry tree = trees.findEntry(getRoot(commit), path);
-        if (!tree.isTree()) {
-            throw createNotFound(tree.isAbsent() ? "path" : "tree", path);
+    /** Like {@link #listDirectory}, for the entries of {@code git ls-tree -r} by path. */
+    public ListingPage<Map.Entry<String, TreeEntry>> listFiles(
+            TreeEntry root, String path, String position, int pageSize) {
+        FileWalker walker = new FileWalker(this, path, resolveTree(root, path), position);
+        List<TreeNode> files = walker.readFiles(pageSize + 1);
+        List<Map.Entry<String, TreeEntry>> entries = new ArrayList<>();
+        for (TreeNode file : files.subList(0, Math.min(files.size(), pageSize))) {
+            entries.add(Map.entry(file.getPath(), file.entry()));
+            RequestMemory.reserveMemory(TreeReader.PATH_OVERHEAD_BYTES
+                    + 2L * entries.getLast().getKey().length());
         }
-        return trees.streamEntries(tree).skip(skipCount).limit(limit).toList();
+        return new ListingPage<>(
+                entries, files.size() > pageSize ? files.getLast().getPosition() : walker.getPosition());
     }
 
-    public ObjectId resolveBlob(RevCommit commit, String path) {
-        TreeEntry entry = trees.findEntry(getRoot(commit), path);
+    /** Returns the entry at each of {@code paths} below the root with the same index, with one batch for each level. */
+    public List<TreeEntry> findEntries(List<TreeEntry> roots, List<String> paths) {
+        return trees.findEntries(roots, paths);
+    }
+
+    /** {@code revisionId} is a commit or tree. */
+    public ObjectId resolveBlob(ObjectId revisionId, String path) throws IOException {
+        TreeEntry entry = trees.findEntry(readRoot(revisionId), path);
         if (!entry.isBlob()) {
             throw createNotFound(entry.isAbsent() ? "path" : "blob", path);
         }
@@ -134,20 +166,6 @@ public final class RepositoryBrowser {
         reader.prefetchObjects(ids);
     }
 
-    /** Compares {@code commit} with {@code base}, or with an empty tree if {@code base} is null. */
-    public Diff computeDiff(@Nullable ObjectId base, RevCommit commit) throws IOException {
-        TreeEntry oldRoot = base == null ? TreeEntry.ABSENT : readRoot(base);
-        TreeDiff diff = TreeDiff.compute(reader, oldRoot, getRoot(commit), MAX_DIFF_PATH_COUNT);
-        reader.prefetchObjects(diff.changes().stream()
-                .flatMap(PathChange::streamEntries)
-                .filter(TreeEntry::isBlob)
-                .map(TreeEntry::id));
-        return new Diff(
-                Renames.detectRenames(reader, diff.changes()).stream()
-                        .map(new PatchFormatter(reader, new LineDiffer(reader))::formatPatch),
-                diff.isTruncated());
-    }
-
     public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output)
             throws IOException {
         CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit));
@@ -158,8 +176,17 @@ public final class RepositoryBrowser {
         return walk.parseCommit(id);
     }
 
-    TreeEntry readRoot(ObjectId commitId) throws IOException {
-        return getRoot(readCommit(commitId));
+    /** Returns the tree of a commit, a tree itself, or an absent entry for a blob. */
+    public TreeEntry readRoot(ObjectId id) throws IOException {
+        return switch (reader.getObject(id.copy()).getType()) {
+            case OBJ_COMMIT -> getRoot(readCommit(id));
+            case OBJ_TREE -> TreeEntry.ofTree(id);
+            default -> TreeEntry.ABSENT;
+        };
+    }
+
+    BulkReader getBulkReader() {
+        return bulkReader;
     }
 
     StoreObjectReader getReader() {
@@ -172,6 +199,32 @@ public final class RepositoryBrowser {
 
     static TreeEntry getRoot(RevCommit commit) {
         return TreeEntry.ofTree(commit.getTree());
+    }
+
+    private ObjectId resolveRevision(String revision, IntPredicate isExpectedType) throws IOException {
+        ObjectId id = findTargets(List.of(revision)).get(revision);
+        if (id == null || !isExpectedType.test(getObject(id).getType())) {
+            throw createNotFound(ObjectId.isId(revision) || id != null ? "commit" : "ref", revision);
+        }
+        return id;
+    }
+
+    /** Does not check that the repository reaches a full ID. */
+    private Optional<ObjectId> findRevisionId(String revision) {
+        return ObjectId.isId(revision)
+                ? Optional.of(ObjectId.fromString(revision))
+                : refs.expandName(revision).stream()
+                        .findFirst()
+                        .map(ref -> requireNonNullElse(ref.peeledId(), ref.id()))
+                        .or(() -> findId(revision, type -> type == OBJ_COMMIT || type == OBJ_TAG));
+    }
+
+    private TreeEntry resolveTree(TreeEntry root, String path) {
+        TreeEntry tree = trees.findEntry(root, path);
+        if (!tree.isTree()) {
+            throw createNotFound(tree.isAbsent() ? "path" : "tree", path);
+        }
+        return tree;
     }
 
     private Optional<ObjectId> findId(String text, IntPredicate isExpectedType) {

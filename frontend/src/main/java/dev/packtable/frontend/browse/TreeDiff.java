@@ -11,9 +11,17 @@ import java.util.List;
  * @param isTruncated whether more files differ than are listed
  */
 record TreeDiff(List<PathChange> changes, boolean isTruncated) {
-    /** Directories count toward {@code maxPathCount} too, since a few small trees can describe billions of them. */
     static TreeDiff compute(StoreObjectReader reader, TreeEntry oldRoot, TreeEntry newRoot, int maxPathCount) {
-        Iterator<PathChange> paths = new TreeReader(reader).compareTrees(oldRoot, newRoot);
+        return compute(reader, oldRoot, newRoot, "", maxPathCount);
+    }
+
+    /**
+     * Compares the file or directory at {@code path}. Directories count toward {@code maxPathCount} too, since a few small trees
+     * can describe billions of them.
+     */
+    static TreeDiff compute(
+            StoreObjectReader reader, TreeEntry oldRoot, TreeEntry newRoot, String path, int maxPathCount) {
+        Iterator<PathChange> paths = new TreeReader(reader).compareTrees(oldRoot, newRoot, path);
         List<PathChange> changes = new ArrayList<>();
         long byteCount = 0;
         for (int i = 0; i < maxPathCount && paths.hasNext(); i++) {

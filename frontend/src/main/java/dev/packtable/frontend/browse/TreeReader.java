@@ -2,6 +2,7 @@ package dev.packtable.frontend.browse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
@@ -36,7 +37,36 @@ final class TreeReader {
     }
 
     TreeEntry findEntry(TreeEntry root, String path) {
-        return findEntries(root, List.of(path)).getOrDefault(path, TreeEntry.ABSENT);
+        return findEntries(List.of(root), List.of(path)).getFirst();
+    }
+
+    /** Returns the entry at each of {@code paths} below the root with the same index, which can be absent. */
+    List<TreeEntry> findEntries(List<TreeEntry> roots, List<String> paths) {
+        List<TreeEntry> entries = new ArrayList<>(roots);
+        int[] offsets = paths.stream().mapToInt(path -> path.isEmpty() ? 1 : 0).toArray();
+        while (true) {
+            Map<TreeEntry, Map<String, List<Integer>>> indexesByName = new LinkedHashMap<>();
+            for (int i = 0; i < paths.size(); i++) {
+                String path = paths.get(i);
+                if (offsets[i] <= path.length() && !entries.get(i).isAbsent()) {
+                    int slash = path.indexOf('/', offsets[i]);
+                    int end = slash < 0 ? path.length() : slash;
+                    indexesByName
+                            .computeIfAbsent(entries.set(i, TreeEntry.ABSENT), _ -> new HashMap<>())
+                            .computeIfAbsent(path.substring(offsets[i], end), _ -> new ArrayList<>())
+                            .add(i);
+                    offsets[i] = end + 1;
+                }
+            }
+            if (indexesByName.isEmpty()) {
+                return entries;
+            }
+            prefetchTrees(indexesByName.keySet().stream());
+            indexesByName.forEach((tree, names) -> streamEntries(tree)
+                    .takeWhile(_ -> !names.isEmpty())
+                    .forEach(child -> requireNonNullElse(names.remove(child.getKey()), List.<Integer>of())
+                            .forEach(index -> entries.set(index, child.getValue()))));
+        }
     }
 
     /** Returns the entries that exist at {@code paths} and at the directories above them, by path. */
@@ -68,7 +98,19 @@ final class TreeReader {
      * directory is a deletion and an addition. The iterator reads a few hundred paths ahead.
      */
     Iterator<PathChange> compareTrees(TreeEntry oldRoot, TreeEntry newRoot) {
-        return new Comparison(new PathChange("", oldRoot, newRoot));
+        return new Comparison(List.of(new PathChange("", oldRoot, newRoot)));
+    }
+
+    /** Like {@link #compareTrees(TreeEntry, TreeEntry)}, for the file or directory at {@code path}. */
+    Iterator<PathChange> compareTrees(TreeEntry oldRoot, TreeEntry newRoot, String path) {
+        List<TreeEntry> entries = findEntries(List.of(oldRoot, newRoot), List.of(path, path));
+        return new Comparison(Stream.of(false, true)
+                .map(isTree -> entries.stream()
+                        .map(entry -> entry.isTree() == isTree ? entry : TreeEntry.ABSENT)
+                        .toList())
+                .filter(sides -> !sides.getFirst().equals(sides.getLast()))
+                .map(sides -> new PathChange(path, sides.getFirst(), sides.getLast()))
+                .toList());
     }
 
     private Map<String, Set<String>> groupByDirectory(Collection<String> paths) {
@@ -150,8 +192,8 @@ final class TreeReader {
         private final Deque<QueuedChange> queue = new ArrayDeque<>();
         private long queuedBytes;
 
-        Comparison(PathChange root) {
-            addFirst(root);
+        Comparison(List<PathChange> roots) {
+            roots.reversed().forEach(this::addFirst);
         }
 
         @Override

@@ -62,12 +62,14 @@ final class CommitLog {
         enqueue(PathCursor.open(reader, tip, path));
     }
 
-    Stream<GraphNode> stream() {
-        return Stream.iterate(findNext(), Optional::isPresent, _ -> findNext()).map(Optional::orElseThrow);
+    /** Like git, the walk does not pass a commit before {@code minTime}, even if an ancestor is newer. */
+    Stream<GraphNode> streamSince(long minTime) {
+        return Stream.iterate(findNext(minTime), Optional::isPresent, _ -> findNext(minTime))
+                .map(Optional::orElseThrow);
     }
 
-    private Optional<GraphNode> findNext() {
-        while (queuedIncludedCount > 0) {
+    private Optional<GraphNode> findNext(long minTime) {
+        while (queuedIncludedCount > 0 && queue.element().cursor().getCommit().getCommitTime() >= minTime) {
             PathCursor cursor = queue.remove().cursor();
             GraphNode commit = cursor.getCommit();
             boolean isIncluded = !excluded.contains(commit.getNumber());

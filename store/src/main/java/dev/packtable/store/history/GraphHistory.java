@@ -1,5 +1,6 @@
 package dev.packtable.store.history;
 
+import dev.packtable.store.DatedRef;
 import dev.packtable.store.History;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestMemory;
@@ -81,20 +82,24 @@ public final class GraphHistory implements History {
     }
 
     @Override
-    public Stream<ObjectId> streamCommits(ObjectId tip, @Nullable ObjectId excluded, String path) {
+    public Stream<ObjectId> streamCommits(
+            ObjectId tip, @Nullable ObjectId excluded, String path, long since, long until) {
         return new CommitLog(
                         reader,
                         reader.getCommit(tip),
                         excluded == null ? null : reader.getCommit(excluded),
                         path,
                         /* isSimplified= */ true)
-                .stream().map(commit -> Codecs.decodeId(commit.getId()));
+                .streamSince(since)
+                .filter(commit -> commit.getCommitTime() <= until)
+                .map(commit -> Codecs.decodeId(commit.getId()));
     }
 
     @Override
     public Stream<ObjectId> streamFullHistory(ObjectId tip, ObjectId excluded, String path) {
         return new CommitLog(reader, reader.getCommit(tip), reader.getCommit(excluded), path, /* isSimplified= */ false)
-                .stream().map(commit -> Codecs.decodeId(commit.getId()));
+                .streamSince(Long.MIN_VALUE)
+                .map(commit -> Codecs.decodeId(commit.getId()));
     }
 
     @Override
@@ -125,6 +130,11 @@ public final class GraphHistory implements History {
         return loader.computeIfAbsent(
                 new LastCommitsKey(loader.getPoolId(), commit.getNumber(), directory, Set.copyOf(entries.keySet())),
                 () -> Map.copyOf(new LastCommitFinder(reader, directory, entries).findLastCommits(commit)));
+    }
+
+    @Override
+    public List<DatedRef> listRefsByDate(String prefix, boolean includesHidden, @Nullable DatedRef after, int limit) {
+        return new RefSorter(members.getFirst(), prefix, includesHidden).listRefs(after, limit);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.packtable.store.repository;
 
+import dev.packtable.store.BulkReader;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.GrantIssuance;
@@ -19,6 +20,7 @@ import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.history.GraphHistory;
+import dev.packtable.store.history.PoolBulkReader;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.ingest.QuarantinedPack;
@@ -243,6 +245,11 @@ record TableRepository(
     @Override
     public History openHistory(Repository source) {
         return new GraphHistory(List.of(state, getSourceState(source)));
+    }
+
+    @Override
+    public BulkReader openBulkReader() {
+        return new PoolBulkReader(state.getLoader(), services.caches().derived(), services.runtime());
     }
 
     @Override

@@ -1,0 +1,142 @@
+package dev.packtable.frontend.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.browse.Grep;
+import dev.packtable.frontend.browse.GrepPattern;
+import dev.packtable.frontend.browse.ListingPage;
+import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.TreeEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Lists and searches the files of one commit or tree. */
+final class TreeEndpoints {
+    private static final Pattern DIRECTORY_POSITION = Pattern.compile("[0-9]{1,9}");
+    private static final Pattern FILE_POSITION = Pattern.compile("0[.0-9]*");
+    private static final Pattern LINE_POSITION = Pattern.compile("0[.0-9]*(?::[0-9]{1,18})?");
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record TreeEntryJson(
+            String name,
+            @Nullable String nameBase64,
+            @Nullable String path,
+            @Nullable String pathBase64,
+            String mode,
+            String type,
+            String id,
+            @Nullable Long sizeBytes,
+            @Nullable String lastCommitId) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record MatchJson(
+            String path,
+            @Nullable String pathBase64,
+            long lineNumber,
+            String line,
+            @Nullable String lineBase64) {
+        static MatchJson from(Grep.Match match) {
+            return new MatchJson(
+                    Latin1Strings.toText(match.path()),
+                    Latin1Strings.toBase64UnlessUtf8(match.path()),
+                    match.lineNumber(),
+                    Latin1Strings.toText(match.line()),
+                    Latin1Strings.toBase64UnlessUtf8(match.line()));
+        }
+    }
+
+    private final RepositoryAccess access;
+
+    TreeEndpoints(RepositoryAccess access) {
+        this.access = access;
+    }
+
+    void listTree(ApiCall call) throws IOException {
+        if (call.getFlag("recursive") && call.getFlag("last_commit")) {
+            throw new InvalidRequestException("last_commit cannot be combined with recursive");
+        }
+        RepositoryBrowser browser = BrowserPair.open(call, access, "").target();
+        if (call.getFlag("recursive") || call.getFlag("last_commit")) {
+            call.permit().runWithCpuPermit(() -> sendEntries(call, browser));
+        } else {
+            sendEntries(call, browser);
+        }
+    }
+
+    void searchFiles(ApiCall call) throws IOException {
+        RepositoryBrowser browser = BrowserPair.open(call, access, "").target();
+        GrepPattern pattern = new GrepPattern(
+                call.exchange().getQueryParameter("pattern", ""), call.getFlag("regex"), call.getFlag("ignore_case"));
+        Grep grep = new Grep(browser, pattern, task -> runWithCpuPermit(call, task), call.getPageSize());
+        TreePage page = TreePage.parse(call, browser, LINE_POSITION);
+        if (!ConditionalResponses.trySendNotModified(call, page.revisionId())) {
+            page.sendItems(
+                    call,
+                    "matches",
+                    grep.findMatches(page.root(), call.getPathFilter(), page.position()),
+                    MatchJson::from);
+        }
+    }
+
+    private static void runWithCpuPermit(ApiCall call, Runnable task) {
+        try {
+            call.permit().runWithCpuPermit(task::run);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void sendEntries(ApiCall call, RepositoryBrowser browser) throws IOException {
+        boolean isRecursive = call.getFlag("recursive");
+        TreePage page = TreePage.parse(call, browser, isRecursive ? FILE_POSITION : DIRECTORY_POSITION);
+        int pageSize = call.getPageSize();
+        if (ConditionalResponses.trySendNotModified(call, page.revisionId())) {
+            return;
+        }
+        ListingPage<Map.Entry<String, TreeEntry>> listing = isRecursive
+                ? browser.listFiles(page.root(), call.getPathFilter(), page.position(), pageSize)
+                : browser.listDirectory(page.root(), call.getPath(), page.position(), pageSize);
+        Map<String, ObjectId> lastCommits =
+                call.getFlag("last_commit") ? findLastCommits(call, browser, page, listing) : Map.of();
+        Predicate<TreeEntry> hasSize = call.getFlag("size") ? TreeEntry::isBlob : _ -> false;
+        browser.prefetchObjects(listing.items().stream()
+                .map(Map.Entry::getValue)
+                .filter(hasSize)
+                .map(TreeEntry::id));
+        page.sendItems(call, "entries", listing, item -> {
+            String path = item.getKey();
+            String name = path.substring(path.lastIndexOf('/') + 1);
+            TreeEntry entry = item.getValue();
+            ObjectId lastCommit = lastCommits.get(name);
+            return new TreeEntryJson(
+                    Latin1Strings.toText(name),
+                    Latin1Strings.toBase64UnlessUtf8(name),
+                    isRecursive ? Latin1Strings.toText(path) : null,
+                    isRecursive ? Latin1Strings.toBase64UnlessUtf8(path) : null,
+                    entry.formatMode(),
+                    Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()),
+                    entry.id().name(),
+                    hasSize.test(entry) ? browser.getObject(entry.id()).getSize() : null,
+                    lastCommit == null ? null : lastCommit.name());
+        });
+    }
+
+    private static Map<String, ObjectId> findLastCommits(
+            ApiCall call, RepositoryBrowser browser, TreePage page, ListingPage<Map.Entry<String, TreeEntry>> listing)
+            throws IOException {
+        Map<String, TreeEntry> entries = new LinkedHashMap<>();
+        listing.items().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+        return browser.getHistory()
+                .findLastCommits(browser.resolveCommit(page.revisionId().name()), call.getPath(), entries);
+    }
+}
