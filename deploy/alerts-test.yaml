@@ -35,6 +35,18 @@ tests:
       - {expr: 'count(ALERTS{alertname="PacktableReplicasBehind",alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'packtable_node_slow', values: 0x2 1x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacktableNodeSlow",alertstate="firing"})', eval_time: 1h, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'packtable_cluster_partly_reachable_nodes', values: 0x2 1x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacktableNodePartlyReachable",alertstate="firing"})', eval_time: 1h, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'packtable_node_free_disk_bytes', values: 1e12x2 1e9x200}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2m, exp_samples: []}

@@ -42,6 +42,20 @@ groups:
           summary: "{{ $labels.instance }} has been catching up for an hour."
           runbook: A storage node is down
 
+      - alert: PacktableNodeSlow
+        expr: avg_over_time(packtable_node_slow[10m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been much slower than its peers for most of the last 10 minutes."
+          runbook: A storage node is slow or partly reachable
+
+      - alert: PacktableNodePartlyReachable
+        expr: max(avg_over_time(packtable_cluster_partly_reachable_nodes[10m])) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "Front ends cannot reach a storage node that is running."
+          runbook: A storage node is slow or partly reachable
+
       - alert: PacktableDiskFilling
         expr: predict_linear(packtable_node_free_disk_bytes[6h], 24 * 3600) < 0 or packtable_node_free_disk_bytes < 10 * 2^30
         for: 15m

@@ -35,12 +35,18 @@ public record ClusterStatus(
     /** A front end that has contacted a storage node in the last 10 s. */
     public record FrontendStatus(String name, String zone, Build build) {}
 
-    /** {@code state} is {@code active}, {@code draining} or {@code dead}. An unreachable node has no {@code build}. */
+    /**
+     * {@code state} is {@code active}, {@code draining} or {@code dead}. An unreachable node has no {@code build}.
+     * {@code slowness} is {@code disk} or {@code response} for a node that is much slower than its peers. {@code unreachableFrom} names
+     * the front ends that cannot reach a node that is otherwise reachable.
+     */
     public record NodeStatus(
             Member member,
             String state,
             boolean reachable,
             boolean ready,
+            @Nullable String slowness,
+            List<String> unreachableFrom,
             int replicaCount,
             int leaderCount,
             long storedBytes,
@@ -87,6 +93,12 @@ public record ClusterStatus(
                 node.getState().name().toLowerCase(Locale.ROOT),
                 snapshot.reports().isReachable(node.getId()),
                 report.getReady(),
+                switch (report.getSlowness()) {
+                    case SLOW_DISK -> "disk";
+                    case SLOW_RESPONSE -> "response";
+                    case NOT_SLOW, UNRECOGNIZED -> null;
+                },
+                snapshot.reports().listClientsCutOffFrom(node.getId()),
                 snapshot.map().getHostedTablets(node.getId()).size(),
                 countLeaders(report),
                 sumStoredBytes(report),

@@ -164,11 +164,15 @@ final class NodeInstance implements AutoCloseable {
         });
         closeActions.push(rocks::close);
         rocksStores.add(rocks);
+        ExecutorService watermarkThread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("table-watermark-" + name).daemon().factory());
+        closeActions.push(watermarkThread::close);
         SequencedStore store = new SequencedStore(
                 rocks,
                 addFailureReporting(watermark),
                 formerWatermark == null ? null : addFailureReporting(formerWatermark),
-                config.self().id());
+                config.self().id(),
+                watermarkThread);
         if (store.getOrigin() == SequencedStore.Origin.LOST_WRITES) {
             LOG.warn("the {} store is behind its watermark; it will catch up from its peers", name);
         }

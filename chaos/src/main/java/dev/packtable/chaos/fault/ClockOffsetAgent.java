@@ -1,10 +1,8 @@
 package dev.packtable.chaos.fault;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassTransform;
@@ -13,14 +11,9 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.time.Duration;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,17 +34,7 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
 
     /** Writes the agent's jar to {@code directory}, and returns the JVM option that loads it with {@code offset}. */
     static String createJvmOption(Path directory, Duration offset) throws IOException {
-        Manifest manifest = new Manifest();
-        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes().putValue("Premain-Class", ClockOffsetAgent.class.getName());
-        Path jarFile = directory.resolve("clock-offset-agent.jar");
-        String classFile = ClockOffsetAgent.class.getName().replace('.', '/') + ".class";
-        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile), manifest);
-                InputStream classBytes = requireNonNull(ClockOffsetAgent.class.getResourceAsStream("/" + classFile))) {
-            jar.putNextEntry(new JarEntry(classFile));
-            classBytes.transferTo(jar);
-        }
-        return "-javaagent:" + jarFile + "=" + offset.toSeconds();
+        return AgentJars.createJvmOption(ClockOffsetAgent.class, directory, String.valueOf(offset.toSeconds()));
     }
 
     public static void premain(String offsetSeconds, Instrumentation instrumentation) {

@@ -73,6 +73,21 @@ final class DiskFaults {
         cluster.startNodes(holderIds);
     }
 
+    /** The node is restarted with {@link SyncDelayAgent}, and has time to get its leaderships back first. */
+    void delaySyncs() throws IOException {
+        Path directory = cluster.nodes.getDirectory().resolve(injection.getNodeId());
+        Path triggerFile = directory.resolve("delay-syncs");
+        cluster.killNodes(List.of(injection.getNodeId()));
+        cluster.nodes.startNode(
+                injection.getNodeId(),
+                AgentJars.createJvmOption(SyncDelayAgent.class, directory, triggerFile.toString()));
+        cluster.waitUntilReady();
+        Timing.sleep(Duration.ofSeconds(12));
+        Files.createFile(triggerFile);
+        injection.awaitFaultDuration();
+        Files.delete(triggerFile);
+    }
+
     void fillDisks() throws IOException {
         fillDisks(storageIds.subList(0, random.nextInt(1, 3)), () -> {
             injection.awaitFaultDuration();

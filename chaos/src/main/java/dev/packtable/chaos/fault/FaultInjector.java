@@ -123,6 +123,9 @@ public final class FaultInjector {
             case RANDOM_LINKS -> network.blockRandomLinks();
             case LOSE_QUORUM -> network.loseQuorum();
             case DELAY -> network.delayLinks();
+            case SLOW_NODE -> processes.throttleStorageNode();
+            case SLOW_DISK -> disks.delaySyncs();
+            case CUT_FROM_FRONTENDS -> network.cutNodeFromFrontends();
             case CORRUPT_REPLIES -> network.corruptReplies();
             case FULL_DISK -> disks.fillDisks();
             case WRITE_ERRORS -> disks.failWrites();

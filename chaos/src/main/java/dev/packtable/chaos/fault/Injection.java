@@ -19,6 +19,9 @@ record Injection(
         RandomGenerator random,
         List<String> storageIds,
         String frontendId) {
+    /** Longer than the default request timeout, so that a request cannot succeed by waiting for the fault to end. */
+    static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(18);
+
     void restartNode(Parallel.Task whileDown) throws IOException {
         restartNodes(List.of(getNodeId()), whileDown);
     }

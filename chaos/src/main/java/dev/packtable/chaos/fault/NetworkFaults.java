@@ -48,6 +48,14 @@ final class NetworkFaults {
                 injection::awaitFaultDuration);
     }
 
+    /** The node keeps its leaderships, since it still reaches the other storage nodes. */
+    void cutNodeFromFrontends() throws IOException {
+        injection.blockLinks(
+                (sender, receiver) -> List.of(sender, receiver).contains(injection.getNodeId())
+                        && ChaosCluster.isStorageNode(sender) != ChaosCluster.isStorageNode(receiver),
+                () -> Timing.sleep(Injection.LONG_FAULT_DURATION));
+    }
+
     void blockRandomLinks() throws IOException {
         List<String> ids = cluster.listNodeIds();
         for (int round = 0; round < 5; round++) {

@@ -20,9 +20,6 @@ final class ProcessFaults {
     private static final int MAX_TRANSFERS_PER_PUSH = 40;
     private static final int MAX_STORAGE_NODES_PER_RESTART = 10;
 
-    /** Longer than the default request timeout, so a request cannot succeed by waiting for the zone. */
-    private static final Duration ZONE_OUTAGE = Duration.ofSeconds(18);
-
     private static final List<Duration> CLOCK_OFFSETS =
             List.of(Duration.ofMinutes(1), Duration.ofDays(1), Duration.ofDays(365));
 
@@ -57,7 +54,7 @@ final class ProcessFaults {
     }
 
     void loseZone(List<String> memberIds) throws IOException {
-        injection.restartNodes(memberIds, () -> Timing.sleep(ZONE_OUTAGE));
+        injection.restartNodes(memberIds, () -> Timing.sleep(Injection.LONG_FAULT_DURATION));
     }
 
     /** Follows docs/runbook.md. Each step restarts storage nodes of one zone, and an equal share of the front ends. */
@@ -101,6 +98,14 @@ final class ProcessFaults {
 
     void pauseStorageNode() throws IOException {
         injection.pauseNode(injection.getNodeId(), injection::awaitFaultDuration);
+    }
+
+    /** The node runs about a tenth of the time, for 6 s. */
+    void throttleStorageNode() throws IOException {
+        for (int count = 0; count < 30; count++) {
+            injection.pauseNode(injection.getNodeId(), () -> Timing.sleep(Duration.ofMillis(180)));
+            Timing.sleep(Duration.ofMillis(20));
+        }
     }
 
     /** The pause can outlast the front end's maintenance leases and the grace period. */

@@ -52,6 +52,15 @@ public final class StatusTables {
         if (!unreadyIds.isEmpty()) {
             problems.add("storage nodes that are down or not ready: " + String.join(", ", unreadyIds));
         }
+        for (NodeStatus node : status.nodes()) {
+            if (node.slowness() != null) {
+                problems.add("storage node " + node.member().id() + " has a slow " + node.slowness());
+            }
+            if (!node.unreachableFrom().isEmpty()) {
+                problems.add("front ends that cannot reach storage node "
+                        + node.member().id() + ": " + String.join(", ", node.unreachableFrom()));
+            }
+        }
         problems.addAll(listZoneProblems(status));
         return problems;
     }
@@ -112,7 +121,9 @@ public final class StatusTables {
     }
 
     private static List<String> describeNode(NodeStatus node) {
-        String readiness = node.ready() ? "ready" : "not ready";
+        String readiness = (node.ready() ? "ready" : "not ready")
+                + (node.slowness() == null ? "" : ", slow " + node.slowness())
+                + (node.unreachableFrom().isEmpty() ? "" : ", partly reachable");
         return List.of(
                 node.member().id(),
                 node.member().zone(),

@@ -9,7 +9,9 @@ import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Ping;
+import dev.packtable.cluster.proto.Pong;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Slowness;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.NodeCaller;
 import dev.packtable.cluster.rpc.Reply;
@@ -56,6 +58,12 @@ public final class ClusterConnection implements NodeCaller {
 
     /** A bulk read takes milliseconds of the network, and its caller has read ahead. */
     final HedgeDelays bulkHedgeDelays = new HedgeDelays(Duration.ofMillis(50));
+
+    final HedgeDelays metadataReadHedgeDelays = new HedgeDelays(Duration.ofMillis(10));
+    final HedgeDelays metadataWriteHedgeDelays = new HedgeDelays(Duration.ofMillis(25));
+
+    /** Limits the late metadata requests that followers pass on to a leader that has them already. */
+    final HedgeBudget forwardingBudget = new HedgeBudget();
 
     final ClientRecord self;
     final NodeHealth health;
@@ -213,15 +221,15 @@ public final class ClusterConnection implements NodeCaller {
     }
 
     private CompletableFuture<Reply> sendPing(NodeRecord node, Ping.Builder ping) {
-        ping.setMapEpoch(map.get() == null ? 0 : getMap().getEpoch()).setClient(self);
+        ping.setMapEpoch(map.get() == null ? 0 : getMap().getEpoch())
+                .setClient(self.toBuilder().addAllUnreachableNodeIds(health.listUnresponsiveIds()));
         Request request = Request.newBuilder().setPing(ping).build();
         return transport
                 .call(node, map.get() == null ? request : getMap().addClusterId(request), PING_TIMEOUT)
                 .thenApply(reply -> {
                     if (reply.isOk()) {
                         if (!ping.getAnyNode()) {
-                            health.recordPong(
-                                    node.getId(), reply.response().getPong().getReady());
+                            recordPong(node.getId(), reply.response().getPong());
                         }
                     } else {
                         lastPingError = node.getId() + ": " + reply.response().getError();
@@ -229,6 +237,14 @@ public final class ClusterConnection implements NodeCaller {
                     receiveMap(node.getId(), reply.response().getPong().getMap());
                     return reply;
                 });
+    }
+
+    private void recordPong(String nodeId, Pong pong) {
+        if (pong.getReady() && pong.getSlowness() != Slowness.NOT_SLOW) {
+            health.recordSlowPong(nodeId);
+        } else {
+            health.recordPong(nodeId, pong.getReady());
+        }
     }
 
     private boolean hasClusterId() {

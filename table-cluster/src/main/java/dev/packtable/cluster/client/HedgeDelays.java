@@ -12,6 +12,9 @@ final class HedgeDelays {
     private static final long KEY_ALLOWANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
     private static final int MAX_SMALL_READ_KEYS = 64;
 
+    /** Of the same kind of read: a link can be too slow for bulk reads and fast enough for small ones. */
+    final ReadPenalties penalties = new ReadPenalties();
+
     private final AtomicLongArray meanNanos = new AtomicLongArray(2);
     private final long minDelayNanos;
 

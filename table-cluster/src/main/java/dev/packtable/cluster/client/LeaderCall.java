@@ -6,7 +6,9 @@ import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.ClusterVersion;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +16,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers an idempotent request to the leader of a Raft group. It follows the replicas' hints, and asks the others
  * while the presumed leader does not respond, so a paused leader costs an election and not a call timeout.
+ *
+ * <p>One follower at a time may forward the request, which reaches a leader that only this client cannot, and bypasses a
+ * connection that waits for a retransmission.
  */
 final class LeaderCall {
-    private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(50);
-    private static final Duration WRITE_HEDGE_DELAY = Duration.ofMillis(200);
+    private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(200);
+
+    /** Content reads avoid a node that is this late. */
+    private static final Duration SLOW_NODE_DELAY = Duration.ofMillis(50);
 
     private final ClusterConnection cluster;
     private final Deadline deadline;
@@ -33,6 +39,13 @@ final class LeaderCall {
     private final Set<String> hintedIds = new HashSet<>();
     private final Map<String, String> errors = new TreeMap<>();
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
+    private final HedgeDelays hedgeDelays;
+    private final long startNanos;
+
+    /** The node that last answered as leader, or was last named as one. */
+    private String leaderId;
+
+    private boolean forwarding;
     private int nextHostIndex;
     private boolean indeterminate;
     private boolean retrying;
@@ -41,61 +54,97 @@ final class LeaderCall {
         this.cluster = cluster;
         this.deadline = deadline;
         this.request = request.build();
+        hedgeDelays = request.hasMetadataRead() ? cluster.metadataReadHedgeDelays : cluster.metadataWriteHedgeDelays;
+        startNanos = deadline.getScheduler().getNanoTime();
+        leaderId = cluster.leaderIds.getOrDefault(
+                request.getTabletId(),
+                cluster.getMap().getTablet(request.getTabletId()).getHosts().getFirst());
     }
 
     /** Fails with {@link UnavailableException} at the deadline, or {@link IllegalArgumentException} if rejected. */
     CompletableFuture<Response> start() {
-        sendRequest(selectFirstNode());
+        cluster.forwardingBudget.recordRequest();
+        sendRequest(isAnswering(leaderId) ? leaderId : null);
         return result;
     }
 
-    /** A leader that does not answer pings has probably been replaced, and any other replica knows by whom. */
-    private String selectFirstNode() {
-        List<String> hosts = cluster.getMap().getTablet(request.getTabletId()).getHosts();
-        String leaderId = cluster.leaderIds.getOrDefault(request.getTabletId(), hosts.getFirst());
-        Predicate<String> isAnswering =
-                nodeId -> cluster.health.getRankAndPingIfDue(nodeId) != NodeHealth.Rank.PING_OVERDUE;
-        return isAnswering.test(leaderId)
-                ? leaderId
-                : hosts.stream().filter(isAnswering).findFirst().orElse(leaderId);
+    private boolean isAnswering(String nodeId) {
+        return cluster.health.getRankAndPingIfDue(nodeId) != NodeHealth.Rank.PING_OVERDUE;
     }
 
     /** Returns whether a copy of the request, other than one that succeeded, may have had or may still have an effect. */
     boolean hasUnresolvedCopies() {
-        return indeterminate || !outstandingIds.isEmpty();
+        return indeterminate || forwarding || !outstandingIds.isEmpty();
     }
 
     private void sendRequest(@Nullable String presumedLeaderId) {
         Tablet group = cluster.getMap().getTablet(request.getTabletId());
         if (deadline.isExpired()) {
             outstandingIds.forEach(nodeId -> errors.put(nodeId, "no response"));
+            if (!isAnswering(leaderId)) {
+                errors.putIfAbsent(leaderId, "the last known leader answers no ping");
+            }
             result.completeExceptionally(deadline.createFailure(group, errors));
             return;
         }
-        outstandingIds.forEach(cluster.health::markSlow);
+        if (deadline.getScheduler().hasElapsed(startNanos, SLOW_NODE_DELAY)) {
+            outstandingIds.forEach(cluster.health::markSlow);
+        }
         if (retrying && !cluster.retries.tryAcquire(group.getId())) {
             scheduleRequest(deadline.getRetryDelay(), presumedLeaderId);
             return;
         }
-        selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> {
-            outstandingIds.add(nodeId);
-            deadline.getScheduler()
-                    .onSuccess(
-                            cluster.call(nodeId, request, deadline.getCallTimeout()),
-                            reply -> handleReply(nodeId, reply));
-        });
-        scheduleRequest(request.hasMetadataRead() ? READ_HEDGE_DELAY : WRITE_HEDGE_DELAY, null);
+        selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> callNode(nodeId, shouldForward(nodeId)));
+        Duration hedgeDelay = Collections.max(List.of(hedgeDelays.getDelay(1), deadline.getRetryDelay()));
+        scheduleRequest(Collections.min(List.of(hedgeDelay, MAX_HEDGE_DELAY)), null);
     }
 
+    private boolean shouldForward(String nodeId) {
+        return !forwarding
+                && !nodeId.equals(leaderId)
+                && (request.hasMetadataRead() || request.hasMetadataWrite())
+                && cluster.getMap().isEnabled(ClusterVersion.V4)
+                && (!isAnswering(leaderId)
+                        || (outstandingIds.contains(leaderId) && cluster.forwardingBudget.tryAcquire()));
+    }
+
+    /** A follower that waits for its former leader is not outstanding, since it may be elected meanwhile. */
+    private void callNode(String nodeId, boolean mayForward) {
+        if (mayForward) {
+            forwarding = true;
+        } else {
+            outstandingIds.add(nodeId);
+        }
+        Request copy = mayForward ? request.toBuilder().setMayForward(true).build() : request;
+        long sentNanos = deadline.getScheduler().getNanoTime();
+        deadline.getScheduler().onSuccess(cluster.call(nodeId, copy, deadline.getCallTimeout()), reply -> {
+            if (result.isDone()) {
+                return;
+            }
+            if (mayForward) {
+                forwarding = false;
+            } else {
+                outstandingIds.remove(nodeId);
+            }
+            if (reply.isOk()) {
+                hedgeDelays.recordLatency(deadline.getScheduler().getNanoTime() - sentNanos, 1);
+                cluster.health.recordReply(nodeId);
+            }
+            handleReply(nodeId, reply);
+        });
+    }
+
+    /** The first choice skips the nodes that answer no ping. Later ones take the hosts in turn. */
     private Optional<String> selectNode(List<String> hosts, @Nullable String presumedLeaderId) {
         if (presumedLeaderId != null
                 && hosts.contains(presumedLeaderId)
                 && !outstandingIds.contains(presumedLeaderId)) {
             return Optional.of(presumedLeaderId);
         }
+        boolean skipsSilentNodes = errors.isEmpty() && hosts.stream().anyMatch(this::isAnswering);
         for (int count = 0; count < hosts.size(); count++) {
             String nodeId = hosts.get(nextHostIndex++ % hosts.size());
-            if (!outstandingIds.contains(nodeId)) {
+            if (!outstandingIds.contains(nodeId) && (!skipsSilentNodes || isAnswering(nodeId))) {
                 return Optional.of(nodeId);
             }
         }
@@ -108,14 +157,11 @@ final class LeaderCall {
     }
 
     private void handleReply(String nodeId, Reply reply) {
-        if (result.isDone()) {
-            return;
-        }
-        outstandingIds.remove(nodeId);
+        String namedLeaderId = reply.response().getLeaderId();
         timer.cancel();
         if (reply.isOk()) {
             cluster.retries.recordSuccess(request.getTabletId());
-            cluster.leaderIds.put(request.getTabletId(), nodeId);
+            cluster.leaderIds.put(request.getTabletId(), namedLeaderId.isEmpty() ? nodeId : namedLeaderId);
             result.complete(reply.response());
         } else if (reply.getStatus() == Status.INVALID) {
             result.completeExceptionally(
@@ -126,14 +172,14 @@ final class LeaderCall {
             if (!firstFailure) {
                 cluster.searchForNewerMap();
             }
-            String leaderId = reply.response().getLeaderId();
-            boolean newLeader = !leaderId.isEmpty() && hintedIds.add(leaderId);
+            leaderId = namedLeaderId.isEmpty() ? leaderId : namedLeaderId;
+            boolean newLeader = !namedLeaderId.isEmpty() && hintedIds.add(namedLeaderId);
             // Followers name a failed leader until the election, so it only takes its turn among the replicas.
             boolean followHint = newLeader
-                    || leaderId.equals(nodeId)
-                    || cluster.health.getRankAndPingIfDue(leaderId) == NodeHealth.Rank.GOOD;
+                    || namedLeaderId.equals(nodeId)
+                    || cluster.health.getRankAndPingIfDue(namedLeaderId) == NodeHealth.Rank.GOOD;
             retrying = !firstFailure && !newLeader;
-            scheduleRequest(retrying ? deadline.getRetryDelay() : Duration.ZERO, followHint ? leaderId : null);
+            scheduleRequest(retrying ? deadline.getRetryDelay() : Duration.ZERO, followHint ? namedLeaderId : null);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.packtable.cluster.client;
 
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -7,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** Which nodes a client's reads should avoid. A node is suspected until it answers a ping and is ready. Thread-safe. */
+/** Which nodes a client's reads should avoid. A node is suspected until it answers a ping, is ready and is not slow. Thread-safe. */
 final class NodeHealth {
     private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long PING_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -16,7 +17,7 @@ final class NodeHealth {
     /** In the order in which reads prefer nodes. */
     enum Rank {
         GOOD,
-        /** It was late, or failed a request. */
+        /** It was late, failed a request, or reports that it is slow. */
         SLOW,
         /** It may lack cells, and each read of such a cell costs a second request and a repair. */
         CATCHING_UP,
@@ -57,6 +58,19 @@ final class NodeHealth {
         suspicions.computeIfPresent(nodeId, (_, _) -> ready ? null : createSuspicion(Rank.CATCHING_UP));
     }
 
+    /** For a ready node that has answered a ping with the report that it is slow. */
+    void recordSlowPong(String nodeId) {
+        suspicions.put(nodeId, createSuspicion(Rank.SLOW));
+    }
+
+    /** A busy node's answer to a ping can be overdue while it answers earlier requests. */
+    void recordReply(String nodeId) {
+        if (suspicions.containsKey(nodeId)) {
+            suspicions.computeIfPresent(
+                    nodeId, (_, last) -> new Suspicion(last.rank(), last.lastActionNanos(), OptionalLong.empty()));
+        }
+    }
+
     private Suspicion createSuspicion(Rank rank) {
         return new Suspicion(rank, nanoClock.getAsLong(), OptionalLong.empty());
     }
@@ -79,5 +93,16 @@ final class NodeHealth {
     boolean isUnresponsive(String nodeId) {
         Suspicion suspicion = getRankAndPingIfDue(nodeId) == Rank.PING_OVERDUE ? suspicions.get(nodeId) : null;
         return suspicion != null && suspicion.getPingAgeNanos(nanoClock.getAsLong()) >= UNRESPONSIVE_NANOS;
+    }
+
+    /** Returns the nodes that are {@linkplain #isUnresponsive unresponsive} and still being pinged. It sends no ping. */
+    List<String> listUnresponsiveIds() {
+        long nowNanos = nanoClock.getAsLong();
+        return suspicions.entrySet().stream()
+                .filter(entry -> entry.getValue().getPingAgeNanos(nowNanos) >= UNRESPONSIVE_NANOS
+                        && nowNanos - entry.getValue().lastActionNanos() < UNRESPONSIVE_NANOS)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ abstract class ReplicaCall {
     private final Deque<String> remainingIds = new ArrayDeque<>();
     private final Set<String> outstandingIds = new LinkedHashSet<>();
     private final Map<String, String> errors = new TreeMap<>();
+    private final Set<String> lateIds = new HashSet<>();
     private int hedgedKeyCount;
 
     ReplicaCall(Attempt attempt) {
@@ -86,9 +88,7 @@ abstract class ReplicaCall {
         Map<NodeHealth.Rank, List<String>> idsByRank = new EnumMap<>(NodeHealth.Rank.class);
         for (int index = 1; index <= replicas.size(); index++) {
             String nodeId = replicas.get(Math.floorMod((long) affinity - index, replicas.size()));
-            idsByRank
-                    .computeIfAbsent(attempt.cluster().health.getRankAndPingIfDue(nodeId), _ -> new ArrayList<>())
-                    .add(nodeId);
+            idsByRank.computeIfAbsent(getRank(nodeId), _ -> new ArrayList<>()).add(nodeId);
         }
         for (List<String> nodeIds : idsByRank.values()) {
             nodeIds.sort(Comparator.comparing(nodeId -> !attempt.cluster().isInOwnZone(nodeId)));
@@ -103,6 +103,16 @@ abstract class ReplicaCall {
         return result;
     }
 
+    private NodeHealth.Rank getRank(String nodeId) {
+        NodeHealth.Rank rank = attempt.cluster().health.getRankAndPingIfDue(nodeId);
+        return rank == NodeHealth.Rank.GOOD
+                        && getHedgeDelays()
+                                .penalties
+                                .isPenalized(nodeId, attempt.getScheduler().getNanoTime())
+                ? NodeHealth.Rank.SLOW
+                : rank;
+    }
+
     private void scheduleHedge() {
         if (remainingIds.isEmpty()) {
             return;
@@ -110,6 +120,7 @@ abstract class ReplicaCall {
         attempt.getScheduler().schedule(getHedgeDelays().getDelay(hedgedKeyCount), () -> {
             if (!result.isDone()) {
                 outstandingIds.forEach(attempt.cluster().health::markSlow);
+                lateIds.addAll(outstandingIds);
                 sendToNextReplica();
                 scheduleHedge();
             }
@@ -140,6 +151,9 @@ abstract class ReplicaCall {
     private void recordReadReply(String nodeId, Reply reply, long latencyNanos) {
         if (reply.response().getComplete()) {
             getHedgeDelays().recordLatency(latencyNanos, hedgedKeyCount);
+            if (!lateIds.remove(nodeId)) {
+                getHedgeDelays().penalties.recordTimelyReply(nodeId);
+            }
         } else if (reply.isOk()) {
             attempt.cluster().health.markCatchingUp(nodeId);
         }
@@ -172,6 +186,9 @@ abstract class ReplicaCall {
         try {
             if (!result.isDone() && isSatisfied()) {
                 attempt.cluster().retries.recordSuccess(attempt.tablet().getId());
+                lateIds.forEach(nodeId -> getHedgeDelays()
+                        .penalties
+                        .recordLoss(nodeId, attempt.getScheduler().getNanoTime()));
                 result.complete(Done.DONE);
             }
         } catch (RuntimeException e) {

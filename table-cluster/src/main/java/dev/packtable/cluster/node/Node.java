@@ -66,6 +66,7 @@ public final class Node {
     final PlacementController controller;
     private final String nodeId;
     private final PeerWatermarks peerWatermarks;
+    private final SlownessDetector slownessDetector;
     private final SeedVote seedVote;
     private final RecentClients clients;
     private final CatchUp catchUp;
@@ -112,6 +113,8 @@ public final class Node {
         clients = new RecentClients(context.scheduler());
         statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
         peers = new PeerMonitor(context, this::getNewestMap, this::handlePingReply);
+        slownessDetector =
+                new SlownessDetector(context, peers, content::getMap, () -> lastReport.getReady(), this::reconcile);
         peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
         MetadataLimits limits = context.settings().metadataLimits();
         raft = new RaftHost(
@@ -194,6 +197,7 @@ public final class Node {
         } catch (RuntimeException e) {
             context.failureListener().accept(e);
         }
+        slownessDetector.start();
         scrubber.start();
         handoff.start();
         new SpaceReclaimer(
@@ -233,7 +237,7 @@ public final class Node {
         // After a failed start, an empty replica would replace each stored one that was not loaded.
         if (raftStarted) {
             registerIfNeeded();
-            raft.reconcile(content.getMap());
+            raft.reconcile(content.getMap(), slownessDetector::isSlow);
             catchUp.startPass();
             lostValues.startPass();
             pullHints();
@@ -328,11 +332,16 @@ public final class Node {
         Pong.Builder pong = Pong.newBuilder()
                 .setInitialMembersChecksum(peers.getInitialMembersChecksum())
                 .setSupportsHintPaging(true)
+                .setSlowness(slownessDetector.getSlowness())
+                .setLatencies(slownessDetector.createLatencyReport())
                 .setReady(lastReport.getReady());
         if (ping.getMapEpoch() < map.getEpoch()) {
             pong.setMap(map.getRecord());
         }
         clients.recordPing(ping.getClient());
+        if (ping.getRequestsLatencySample()) {
+            slownessDetector.sampleSoon();
+        }
         if (!ping.getAbandonedNodeId().isEmpty()) {
             peers.abandonPeer(ping.getAbandonedNodeId());
         }
@@ -379,6 +388,7 @@ public final class Node {
                 .setUsableDiskBytes(context.getUsableDiskBytes())
                 .setDiskFull(context.isDiskFull())
                 .setAdmitted(admitted)
+                .setSlowness(slownessDetector.getSlowness())
                 .setSoftware(context.settings().software())
                 .addAllClients(clients.createReports());
         boolean ready = view.registered()

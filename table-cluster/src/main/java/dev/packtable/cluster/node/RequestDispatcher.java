@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -35,11 +36,13 @@ public final class RequestDispatcher implements RequestHandler {
 
     private final Node node;
     private final ContentService contentService;
+    private final LeaderForwarder forwarder;
     private final Map<Request.BodyCase, Counter> requestCounters = new EnumMap<>(Request.BodyCase.class);
 
     public RequestDispatcher(Node node) {
         this.node = node;
         NodeContext context = node.context;
+        forwarder = new LeaderForwarder(node.peers);
         contentService = new ContentService(
                 node.content,
                 node.statistics,
@@ -116,6 +119,15 @@ public final class RequestDispatcher implements RequestHandler {
 
     private CompletableFuture<Reply> dispatch(Request request) {
         long groupId = request.getTabletId();
+        if (request.getMayForward() && (request.hasMetadataRead() || request.hasMetadataWrite())) {
+            Optional<String> leaderId = node.raft.probeRemoteLeader(groupId);
+            if (leaderId.isPresent()) {
+                // The reply to a failure reads the state of the group.
+                return forwarder
+                        .forward(leaderId.get(), request)
+                        .whenCompleteAsync((_, _) -> {}, node.context.scheduler());
+            }
+        }
         return switch (request.getBodyCase()) {
             case RAFT -> {
                 node.raft.receive(groupId, request.getRaft());

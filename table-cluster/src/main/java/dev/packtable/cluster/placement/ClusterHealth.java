@@ -9,6 +9,7 @@ import java.util.function.Predicate;
  */
 public record ClusterHealth(
         int unreachableNodeCount,
+        int partlyReachableNodeCount,
         int degradedTabletCount,
         int tabletsWithoutQuorumCount,
         int zoneDependentTabletCount) {
@@ -17,6 +18,11 @@ public record ClusterHealth(
                 Math.min(TabletMap.REPLICATION_FACTOR, map.getNodes().size());
         return new ClusterHealth(
                 countMatches(map.getNodes(), node -> !reports.isReachable(node.getId())),
+                (int) reports.listClients().stream()
+                        .flatMap(client -> client.getUnreachableNodeIdsList().stream())
+                        .filter(reports::isReachable)
+                        .distinct()
+                        .count(),
                 countMatches(map.getTablets(), tablet -> reports.countCaughtUp(tablet) < expectedReplicaCount),
                 countMatches(map.getTablets(), tablet -> !reports.hasQuorum(tablet)),
                 countMatches(

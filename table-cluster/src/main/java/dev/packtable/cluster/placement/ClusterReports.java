@@ -75,6 +75,15 @@ public final class ClusterReports {
         return List.copyOf(clients.values());
     }
 
+    /** Returns the names of the front ends that cannot reach {@code nodeId}, although it is reachable from here. */
+    public List<String> listClientsCutOffFrom(String nodeId) {
+        return listClients().stream()
+                .filter(client -> isReachable(nodeId)
+                        && client.getUnreachableNodeIdsList().contains(nodeId))
+                .map(ClientRecord::getName)
+                .toList();
+    }
+
     /** Returns an empty report unless the node has reported on this epoch of the tablet. */
     public ReplicaReport getReplicaReport(Tablet tablet, String nodeId) {
         ReplicaReport report = replicaReports.get(new Key(nodeId, tablet.getId()));

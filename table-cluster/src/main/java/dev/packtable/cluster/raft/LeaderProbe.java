@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class LeaderProbe {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderProbe.class);
     private static final Duration MIN_TIMEOUT = Duration.ofMillis(250);
+    private static final int ROUND_TRIP_FACTOR = 3;
+    private static final Duration TIMEOUT_HALF_LIFE = Duration.ofSeconds(3);
     private static final Duration CALL_TIMEOUT = Duration.ofMillis(1500);
 
     /** The followers' probes time out together, and simultaneous candidates would split the vote. */
@@ -30,8 +32,10 @@ final class LeaderProbe {
     private final RaftContext context;
     private Scheduler.@Nullable Timer pendingTimer;
 
-    /** At least twice the last round trip, so that a slow network or an overload does not repeat elections. */
+    /** Follows the longest recent round trip, so that a slow network or an overload does not repeat elections. */
     private Duration timeout = MIN_TIMEOUT;
+
+    private long timeoutSetNanos;
 
     LeaderProbe(RaftReplica replica, RaftTiming timing, RaftContext context) {
         this.replica = replica;
@@ -48,6 +52,12 @@ final class LeaderProbe {
 
         Scheduler scheduler = context.scheduler();
         long startNanos = scheduler.getNanoTime();
+        long halvingCount = (startNanos - timeoutSetNanos) / TIMEOUT_HALF_LIFE.toNanos();
+        if (halvingCount != 0) {
+            long halvedNanos = timeout.toNanos() >> Math.clamp(halvingCount, 1, Long.SIZE - 1);
+            timeout = Duration.ofNanos(Math.max(MIN_TIMEOUT.toNanos(), halvedNanos));
+            timeoutSetNanos = startNanos;
+        }
         Scheduler.Timer timer = scheduler.schedule(timeout, () -> handleTimeout(leader));
         pendingTimer = timer;
         Request request = replica.createConfirmRequest(leader, replica.getTerm());
@@ -59,7 +69,10 @@ final class LeaderProbe {
     }
 
     private void handleResponse(Scheduler.Timer timer, long roundTripNanos) {
-        timeout = Duration.ofNanos(Math.max(MIN_TIMEOUT.toNanos(), 2 * roundTripNanos));
+        if (ROUND_TRIP_FACTOR * roundTripNanos > timeout.toNanos()) {
+            timeout = Duration.ofNanos(ROUND_TRIP_FACTOR * roundTripNanos);
+            timeoutSetNanos = context.scheduler().getNanoTime();
+        }
         timer.cancel();
         if (timer.equals(pendingTimer)) {
             pendingTimer = null;

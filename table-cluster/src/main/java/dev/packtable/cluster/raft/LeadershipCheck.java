@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raft's read-index protocol. A leader may answer a read once a majority has confirmed, after the read arrived, that it
- * knows no higher term. Reads that arrive during a round share the next one.
+ * knows no higher term. Reads that arrive during a round share the next one, which starts when that round ends or is
+ * late. A distant follower or a lost packet therefore delays only one round.
  *
  * <p>MicroRaft's own version travels on appends, so it waits for the followers' fsync. This one touches no disk, and
  * asks only as many followers as it needs unless one is slow.
@@ -63,6 +64,7 @@ final class LeadershipCheck {
         private final Deque<Endpoint> remainingFollowers = new ArrayDeque<>(replica.getVoters());
         private int missingCount = remainingFollowers.size() / 2 + 1;
         private int outstandingCount;
+        private boolean nextRoundAllowed;
         private Scheduler.Timer hedgeTimer = Scheduler.Timer.NONE;
 
         Round(CompletableFuture<Done> result) {
@@ -80,7 +82,17 @@ final class LeadershipCheck {
                 remainingFollowers.addFirst(fastestFollower);
             }
             requestConfirmations(missingCount);
-            hedgeTimer = scheduler.schedule(HEDGE_DELAY, () -> requestConfirmations(remainingFollowers.size()));
+            hedgeTimer = scheduler.schedule(HEDGE_DELAY, () -> {
+                requestConfirmations(remainingFollowers.size());
+                allowNextRound();
+            });
+        }
+
+        private void allowNextRound() {
+            if (!nextRoundAllowed) {
+                nextRoundAllowed = true;
+                startRound();
+            }
         }
 
         private void requestConfirmations(int count) {
@@ -116,7 +128,7 @@ final class LeadershipCheck {
             } else {
                 result.completeExceptionally(RpcException.ofRefusal("no majority confirmed the leader"));
             }
-            startRound();
+            allowNextRound();
         }
     }
 }

@@ -11,7 +11,6 @@ import dev.packtable.cluster.runtime.Scheduler;
 import io.microraft.MembershipChangeMode;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.report.RaftNodeReport;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,14 +32,12 @@ final class MembershipDriver {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipDriver.class);
     private static final int MAX_LAG_ENTRIES = 128;
     private static final int VOTER_COUNT_DURING_MOVE = TabletMap.REPLICATION_FACTOR + 1;
-    private static final Duration LEADER_TRANSFER_DELAY = Duration.ofSeconds(10);
     /** Two heartbeat periods, on MicroRaft's clock. */
     private static final long MAX_RESPONSE_LAG_MILLIS = 2000;
 
     private final RaftReplica replica;
     private final Scheduler scheduler;
     private final RaftNetwork network;
-    private long preferredLeaderUsableSinceNanos;
 
     /** The last acknowledgement of {@link #commitPromotion}. */
     private RaftEnvelope syntheticAcknowledgement = RaftEnvelope.getDefaultInstance();
@@ -49,7 +46,6 @@ final class MembershipDriver {
         this.replica = replica;
         this.scheduler = context.scheduler();
         this.network = context.network();
-        this.preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
     }
 
     /** Takes the next step toward making the joiner a voter. The joiner repeats its request until it is one. */
@@ -165,11 +161,10 @@ final class MembershipDriver {
         return network.getZone(first.nodeId()).equals(network.getZone(second.nodeId()));
     }
 
-    /** Removes members that are no longer needed, and hands leadership to the tablet's first replica. */
-    void reconcile(Tablet tablet) {
+    /** Removes members that are no longer needed. Returns true if this replica is leader and has nothing to change. */
+    boolean reconcile(Tablet tablet) {
         if (!replica.isEstablishedLeader()) {
-            preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
-            return;
+            return false;
         }
         RaftGroupMembers current = replica.getNode().getCommittedMembers();
         List<Endpoint> voters = Endpoint.castAll(current.getVotingMembers());
@@ -179,24 +174,22 @@ final class MembershipDriver {
                     .filter(voter -> !targets.contains(voter.nodeId()) && !voter.equals(replica.getEndpoint()))
                     .findFirst()
                     .ifPresent(source -> withReport(report -> commitPromotion(report, source)));
-            return;
+            return false;
         }
         // MicroRaft never lowers a match index, so this voter must leave even if the move has been cancelled since.
         Endpoint acknowledgedSource = Endpoint.of(syntheticAcknowledgement.getSender());
         if (syntheticAcknowledgement.getTerm() == replica.getTerm() && voters.contains(acknowledgedSource)) {
             removeMember(current, acknowledgedSource);
-            return;
+            return false;
         }
         boolean targetsVote = voters.stream().map(Endpoint::nodeId).toList().containsAll(targets);
         for (Endpoint member : Endpoint.castAll(current.getMembers())) {
             if (!targets.contains(member.nodeId()) && (targetsVote || !voters.contains(member))) {
                 removeMember(current, member);
-                return;
+                return false;
             }
         }
-        findOnNode(voters, targets.getFirst())
-                .filter(preferred -> !preferred.equals(replica.getEndpoint()))
-                .ifPresent(preferred -> withReport(report -> transferWhenReady(report, preferred)));
+        return true;
     }
 
     private void removeMember(RaftGroupMembers current, Endpoint member) {
@@ -211,23 +204,13 @@ final class MembershipDriver {
         }
     }
 
-    /** A node that is not ready is busy catching up, and every write would wait for its disk. */
-    private void transferWhenReady(RaftNodeReport report, Endpoint preferred) {
-        if (!isFollowing(report, preferred) || !network.isReady(preferred.nodeId())) {
-            preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
-        } else if (scheduler.hasElapsed(preferredLeaderUsableSinceNanos, LEADER_TRANSFER_DELAY)) {
-            preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
-            replica.transferLeadership(preferred);
-        }
-    }
-
     private static Optional<Endpoint> findOnNode(List<Endpoint> endpoints, String nodeId) {
         return endpoints.stream()
                 .filter(endpoint -> endpoint.nodeId().equals(nodeId))
                 .findFirst();
     }
 
-    private static boolean isFollowing(RaftNodeReport report, Endpoint follower) {
+    static boolean isFollowing(RaftNodeReport report, Endpoint follower) {
         long matchIndex = report.getLog().getFollowerMatchIndices().getOrDefault(follower, 0L);
         long responseLagMillis = report.getQuorumHeartbeatTimestamp().orElse(Long.MAX_VALUE)
                 - report.getHeartbeatTimestamps().getOrDefault(follower, 0L);

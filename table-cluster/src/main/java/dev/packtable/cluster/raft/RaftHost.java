@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** All Raft replicas of a node. It creates and deletes them as the tablet map says, and routes requests to them. */
 public final class RaftHost {
@@ -35,7 +36,8 @@ public final class RaftHost {
 
     private static final Duration FIRST_SCRUB_DELAY = Duration.ofMinutes(1);
 
-    private record Group(RaftReplica replica, MembershipDriver membership, HistoryCheck history) {}
+    private record Group(
+            RaftReplica replica, MembershipDriver membership, LeaderBalancer balancer, HistoryCheck history) {}
 
     private final RaftContext context;
     private final FormerReplicas formerReplicas;
@@ -129,7 +131,11 @@ public final class RaftHost {
         RaftReplica replica = new RaftReplica(stored, context);
         groups.put(
                 replica.getGroupId(),
-                new Group(replica, new MembershipDriver(replica, context), new HistoryCheck(replica, context)));
+                new Group(
+                        replica,
+                        new MembershipDriver(replica, context),
+                        new LeaderBalancer(replica, context),
+                        new HistoryCheck(replica, context)));
     }
 
     private void deleteReplica(Group group) {
@@ -153,7 +159,7 @@ public final class RaftHost {
     }
 
     /** Takes the next step toward the replicas and members that {@code map} names. Called periodically. */
-    public void reconcile(TabletMap map) {
+    public void reconcile(TabletMap map, Predicate<String> isNodeSlow) {
         if (map.isEnabled(ClusterVersion.V4)) {
             context.store().finalizeFormat();
         }
@@ -166,7 +172,7 @@ public final class RaftHost {
             group.replica().compactLog();
             // The map is kept in the content store, so it is older than a replica after that store lost writes.
             if (tablet.getEpoch() >= group.replica().getLog().getRecord().getCreatedEpoch()) {
-                reconcileGroup(group, tablet);
+                reconcileGroup(group, tablet, isNodeSlow);
             }
         }
         for (Tablet tablet : map.getTablets()) {
@@ -182,7 +188,7 @@ public final class RaftHost {
         return tablet.getReplicas().equals(List.of(context.nodeId()));
     }
 
-    private void reconcileGroup(Group group, Tablet tablet) {
+    private void reconcileGroup(Group group, Tablet tablet, Predicate<String> isNodeSlow) {
         RaftReplica replica = group.replica();
         boolean superseded = tablet.getRecord().getRecoveryEpoch()
                 > replica.getLog().getRecord().getCreatedEpoch();
@@ -194,7 +200,9 @@ public final class RaftHost {
         } else if (!tablet.getHosts().contains(context.nodeId()) || replica.isRemoved()) {
             deleteIfConfirmed(group, tablet);
         } else {
-            group.membership().reconcile(tablet);
+            if (group.membership().reconcile(tablet)) {
+                group.balancer().moveLeadershipIfDue(tablet, isNodeSlow);
+            }
             group.history().checkLeader(tablet);
             if (!replica.isCaughtUp() && !replica.hasDiverged()) {
                 requestMembership(group, tablet);
@@ -302,6 +310,12 @@ public final class RaftHost {
         return Optional.ofNullable(groups.get(groupId))
                 .map(group -> group.replica().findLeader())
                 .map(Endpoint::nodeId);
+    }
+
+    /** Returns the group's leader if that is another node, and checks in the background that it still answers. */
+    public Optional<String> probeRemoteLeader(long groupId) {
+        getGroup(groupId).replica().probeLeader();
+        return findLeaderId(groupId).filter(leaderId -> !leaderId.equals(context.nodeId()));
     }
 
     public void describeReplica(long groupId, ReplicaReport.Builder report) {

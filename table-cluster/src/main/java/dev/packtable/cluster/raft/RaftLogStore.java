@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 final class RaftLogStore implements RaftStore {
     private static final long NO_ENTRIES = Long.MAX_VALUE;
 
-    private record PendingFlush(long firstEntryIndex, List<Runnable> waiters) {}
+    private record PendingFlush(long firstEntryIndex, long entryBytes, List<Runnable> waiters) {}
 
     private final KeyValueStore store;
     private final Scheduler scheduler;
@@ -45,6 +45,8 @@ final class RaftLogStore implements RaftStore {
     private Batch unflushed = new Batch();
 
     private long firstUnflushedIndex = NO_ENTRIES;
+    private long unflushedEntryBytes;
+    private long pendingEntryBytes;
     private long lastIndex;
     private LogPosition start;
     private long localSnapshotIndex;
@@ -117,11 +119,23 @@ final class RaftLogStore implements RaftStore {
         if (unflushed.getChanges().isEmpty()) {
             return;
         }
-        pendingFlushes.add(new PendingFlush(firstUnflushedIndex, new ArrayList<>()));
-        scheduler.onCompletion(
-                store.write(unflushed), _ -> pendingFlushes.remove().waiters().forEach(Runnable::run), onFailure);
+        pendingFlushes.add(new PendingFlush(firstUnflushedIndex, unflushedEntryBytes, new ArrayList<>()));
+        scheduler.onCompletion(store.write(unflushed), _ -> finishOldestFlush(), onFailure);
         unflushed = new Batch();
         firstUnflushedIndex = NO_ENTRIES;
+        pendingEntryBytes += unflushedEntryBytes;
+        unflushedEntryBytes = 0;
+    }
+
+    private void finishOldestFlush() {
+        PendingFlush finished = pendingFlushes.remove();
+        pendingEntryBytes -= finished.entryBytes();
+        finished.waiters().forEach(Runnable::run);
+    }
+
+    /** Returns the size of the entries whose flush has started and not finished. */
+    long getPendingEntryBytes() {
+        return pendingEntryBytes;
     }
 
     @Override
@@ -156,9 +170,9 @@ final class RaftLogStore implements RaftStore {
         for (LogEntry entry : entries) {
             lastIndex = entry.getIndex();
             firstUnflushedIndex = Math.min(firstUnflushedIndex, lastIndex);
-            unflushed.put(
-                    RaftKeys.ofEntry(groupId, lastIndex),
-                    LogCodec.encodeEntry(entry).toByteArray());
+            byte[] encoded = LogCodec.encodeEntry(entry).toByteArray();
+            unflushedEntryBytes += encoded.length;
+            unflushed.put(RaftKeys.ofEntry(groupId, lastIndex), encoded);
         }
     }
 

@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * This node's replica of one Raft group.
  *
  * <p>MicroRaft believes that a flush is durable at once (see {@link RaftLogStore}). Three rules make that safe: a
- * message leaves only when all earlier writes are durable, except a leader's append; a leader sees a follower's
- * acknowledgement only when its own copy of those entries is durable; and a sole voter, which commits without
+ * message leaves only when all earlier writes are durable, except a leader's append or transfer; a leader counts
+ * its own copy of an entry only when that is durable (see {@link LeaderFlush}); and a sole voter, which commits without
  * acknowledgements, reveals nothing before it is durable.
  */
 final class RaftReplica implements Transport {
@@ -68,6 +68,7 @@ final class RaftReplica implements Transport {
     private final RaftStateMachine stateMachine;
     private final LeadershipCheck leadershipCheck;
     private final LeaderProbe leaderProbe;
+    private final LeaderFlush leaderFlush = new LeaderFlush(this);
     private final RaftNode node;
     /** The index of the first entry of the last term in which this replica was leader. */
     private long termStartIndex = Long.MAX_VALUE;
@@ -89,7 +90,7 @@ final class RaftReplica implements Transport {
         groupId = stored.record().getGroupId();
         endpoint = Endpoint.of(stored.record().getEndpoint());
         network = context.network();
-        timing = new RaftTiming(context.scheduler(), this::getTerm);
+        timing = new RaftTiming(context.scheduler(), this::getTerm, leaderFlush::start);
         limits = LogLimits.forGroup(groupId, context.limits());
         scheduler = context.scheduler();
         Consumer<Throwable> onFailure = failure -> {
@@ -297,7 +298,7 @@ final class RaftReplica implements Transport {
 
     private <T> CompletableFuture<T> completeWhenDurable(long logIndex, T result) {
         CompletableFuture<T> durable = new CompletableFuture<>();
-        log.runWhenDurable(logIndex, () -> durable.complete(result));
+        leaderFlush.runWhenSafe(logIndex, () -> durable.complete(result));
         return durable;
     }
 
@@ -391,6 +392,10 @@ final class RaftReplica implements Transport {
         }
     }
 
+    void probeLeader() {
+        leaderProbe.start();
+    }
+
     void checkLeader() {
         if (!isEstablishedLeader()) {
             leaderProbe.start();
@@ -423,7 +428,7 @@ final class RaftReplica implements Transport {
             return;
         }
         switch (envelope.getKind()) {
-            case APPEND_SUCCESS -> log.runWhenDurable(envelope.getLogIndex(), () -> deliver(envelope));
+            case APPEND_SUCCESS -> leaderFlush.runWhenSafe(envelope.getLogIndex(), () -> deliver(envelope));
             case APPEND_FAILURE -> deliver(catchUpSender.skipToEndOfFollowerLog(envelope));
             case INSTALL_SNAPSHOT_RESPONSE -> catchUpSender.sendRequestedChunk(envelope);
             case PRE_VOTE_RESPONSE -> {
@@ -503,9 +508,11 @@ final class RaftReplica implements Transport {
         Request request =
                 Request.newBuilder().setTabletId(groupId).setRaft(envelope).build();
         if (envelope.getKind() == RaftEnvelope.Kind.APPEND) {
-            log.runWhenDurable(
+            leaderFlush.runWhenSafe(
                     getVoterCount() > 1 ? envelope.getCommitIndex() : Long.MAX_VALUE,
                     () -> network.send(target.nodeId(), request));
+        } else if (envelope.getKind() == RaftEnvelope.Kind.TRIGGER_ELECTION) {
+            network.send(target.nodeId(), request);
         } else {
             log.runWhenDurable(() -> network.send(target.nodeId(), request));
         }

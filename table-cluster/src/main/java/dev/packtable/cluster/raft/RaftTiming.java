@@ -3,6 +3,7 @@ package dev.packtable.cluster.raft;
 import dev.packtable.cluster.runtime.Scheduler;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.TransferLeadershipTask;
 import java.time.Clock;
 import java.time.Duration;
@@ -22,12 +23,15 @@ final class RaftTiming implements RaftNodeExecutor {
 
     private final Scheduler scheduler;
     private final IntSupplier currentTerm;
+    private final Runnable flushTask;
     private boolean stopped;
 
     /** MicroRaft takes the time 0 to be long ago. */
     private Instant origin = Instant.EPOCH.plus(Duration.ofDays(1));
 
-    RaftTiming(Scheduler scheduler, IntSupplier currentTerm) {
+    /** {@code flushTask} runs instead of each {@link FlushTask}. */
+    RaftTiming(Scheduler scheduler, IntSupplier currentTerm, Runnable flushTask) {
+        this.flushTask = flushTask;
         this.scheduler = scheduler;
         this.currentTerm = currentTerm;
     }
@@ -67,7 +71,7 @@ final class RaftTiming implements RaftNodeExecutor {
 
     @Override
     public void submit(Runnable task) {
-        execute(task);
+        execute(task instanceof FlushTask ? flushTask : task);
     }
 
     @Override

@@ -7,8 +7,10 @@ import dev.packtable.cluster.runtime.Done;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class SequencedStore implements KeyValueStore {
     private final KeyValueStore store;
     private final Watermark watermark;
     private final @Nullable Watermark formerWatermark;
+    private final Executor watermarkThread;
     private final WriteChain chain;
     private final byte[] nodeId;
     private final Origin origin;
@@ -55,19 +58,27 @@ public final class SequencedStore implements KeyValueStore {
     private final long bootSequence;
     private final AtomicLong durableSequence = new AtomicLong();
     private volatile boolean finalized;
+    private Consumer<CompletableFuture<Done>> writeListener = _ -> {};
     private long lastSequence;
     private Batch firstChanges = new Batch();
 
     public SequencedStore(FlushableStore store, Watermark watermark, String nodeId) {
-        this(store, watermark, null, nodeId);
+        this(store, watermark, null, nodeId, Runnable::run);
     }
 
     /**
      * With {@code formerWatermark}, a store that returns whole after one other has replaced it is {@link Origin#INTACT}, unless a peer has objected to that one. That is safe only if
      * the owner acted under another identity meanwhile, so that nobody expects the other store's writes from this one.
+     *
+     * @param watermarkThread raises the watermark for one group of writes while the store syncs the next. It must keep the order of its tasks.
      */
     public SequencedStore(
-            FlushableStore store, Watermark watermark, @Nullable Watermark formerWatermark, String nodeId) {
+            FlushableStore store,
+            Watermark watermark,
+            @Nullable Watermark formerWatermark,
+            String nodeId,
+            Executor watermarkThread) {
+        this.watermarkThread = watermarkThread;
         this.formerWatermark = formerWatermark;
         this.nodeId = nodeId.getBytes(UTF_8);
         this.store = store;
@@ -228,11 +239,20 @@ public final class SequencedStore implements KeyValueStore {
             batch = firstChanges.addAll(batch);
             firstChanges = new Batch();
         }
-        return store.write(chain.addMarker(batch.put(SEQUENCE_KEY, value), sequence))
-                .thenApply(done -> {
-                    markDurable(sequence);
-                    return done;
-                });
+        CompletableFuture<Done> durable = store.write(chain.addMarker(batch.put(SEQUENCE_KEY, value), sequence))
+                .thenApplyAsync(
+                        done -> {
+                            markDurable(sequence);
+                            return done;
+                        },
+                        watermarkThread);
+        writeListener.accept(durable);
+        return durable;
+    }
+
+    /** {@code listener} gets the result of each later write when that write starts. It must not block. */
+    public synchronized void setWriteListener(Consumer<CompletableFuture<Done>> listener) {
+        writeListener = listener;
     }
 
     private void markDurable(long sequence) {

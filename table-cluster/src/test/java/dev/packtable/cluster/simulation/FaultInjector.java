@@ -41,6 +41,14 @@ final class FaultInjector {
         simulation.pickRandom(faults).accept(simulation.pickRandom(cluster.nodes));
     }
 
+    /** The fault lasts long enough for the node to give up its leaderships. */
+    void injectGrayFault() {
+        Runnable undo = simulation
+                .pickRandom(List.of(GrayFault.values()))
+                .inject(cluster, simulation.pickRandom(cluster.nodes), Workload.getClientIds());
+        simulation.schedule(simulation.random.nextLong(Duration.ofSeconds(8).toNanos()), undo);
+    }
+
     void injectMetadataStorageFault() {
         SimulatedNode node = simulation.pickRandom(cluster.nodes);
         if (simulation.random.nextBoolean()) {

@@ -100,7 +100,10 @@ class MetadataScenarioTest {
         cluster.network.cutBothWays(leader.id, client.id);
         cluster.network.cutBothWays(leader.id, follower.id);
 
-        assertThatThrownBy(client::getValue).isInstanceOf(UnavailableException.class);
+        for (int count = 0; count < 60; count++) {
+            assertThat(client.getValue()).isEqualTo("old");
+            simulation.runFor(Duration.ofMillis(100));
+        }
         assertThat(voteCount).hasValue(0);
     }
 
@@ -178,6 +181,32 @@ class MetadataScenarioTest {
         assertThat(client.getValue()).isEqualTo("old");
         assertThat(write).isNotDone();
         assertThat(client.await(write).isApplied()).isTrue();
+    }
+
+    @Test
+    void writeThatBothFollowersHoldDoesNotWaitForTheLeadersDiskAndSurvivesItsCrash() {
+        client.putValue("old");
+        leader.raftStore.syncNanos = Duration.ofSeconds(10).toNanos();
+        assertThat(cluster.measureTime(() -> List.of("first", "second").forEach(client::putValue)))
+                .isLessThan(Duration.ofMillis(50));
+
+        leader.kill();
+        follower.kill();
+        leader.raftStore.syncNanos = follower.raftStore.syncNanos;
+        leader.start();
+        assertThat(client.getValue()).isEqualTo("second");
+    }
+
+    @Test
+    void leaderWaitsForItsDiskOnceMegabytesArePending() {
+        leader.raftStore.syncNanos = Duration.ofSeconds(10).toNanos();
+        List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            writes.add(client.startPut("x".repeat(60_000)));
+            simulation.runFor(Duration.ofMillis(8));
+        }
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(writes).filteredOn(CompletableFuture::isDone).hasSizeBetween(40, 70);
     }
 
     @Test

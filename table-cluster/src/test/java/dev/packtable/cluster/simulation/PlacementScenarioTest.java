@@ -349,7 +349,7 @@ class PlacementScenarioTest {
     void placementLeaderCountsDegradedTabletsAndLostQuorums() {
         SimulatedCluster cluster = new SimulatedCluster(7, 6);
         SimulatedNode leader = cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID);
-        assertThat(leader.getNode().findClusterHealth()).contains(new ClusterHealth(0, 0, 0, 0));
+        assertThat(leader.getNode().findClusterHealth()).contains(new ClusterHealth(0, 0, 0, 0, 0));
         assertThat(cluster.getNodesExcept(leader))
                 .allMatch(node -> node.getNode().findClusterHealth().isEmpty());
 

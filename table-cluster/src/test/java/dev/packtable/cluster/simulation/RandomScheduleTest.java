@@ -88,6 +88,27 @@ class RandomScheduleTest {
         cells.assertReplicasAreEqual();
     }
 
+    static LongStream getGrayFaultSeeds() {
+        return parseSeeds("1..40");
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getGrayFaultSeeds")
+    @Execution(ExecutionMode.CONCURRENT)
+    void invariantsHoldBesideSlowAndPartlyReachableNodes(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, 3 + (int) (seed % 3));
+        Simulation simulation = cluster.simulation;
+        Workload workload = new Workload(cluster);
+        FaultInjector faults = new FaultInjector(cluster);
+        simulation.runFor(Duration.ofSeconds(2));
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            faults.injectGrayFault();
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(4000)));
+            faults.injectFault();
+        }
+        assertRecovery(cluster, workload);
+    }
+
     @Test
     void seedDeterminesTheRun() {
         assertThat(runSchedule(0)).isEqualTo(runSchedule(0));

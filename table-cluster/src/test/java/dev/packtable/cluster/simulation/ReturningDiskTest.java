@@ -75,6 +75,8 @@ class ReturningDiskTest {
         SimulatedNode node = cluster.getNode("node-0");
         Runnable restoreOlderCopy = node.takeImage(false);
         client.putValue("value");
+        // The other two nodes can commit the write before this one has it.
+        cluster.simulation.runFor(Duration.ofMillis(100));
         Runnable restoreDisk = runWithoutQuorum(node);
 
         restoreOlderCopy.run();

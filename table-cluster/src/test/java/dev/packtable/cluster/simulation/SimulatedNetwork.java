@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 
 /** Delivers messages with random delays, and so out of order. It can drop them and cut links in one direction. */
 final class SimulatedNetwork {
@@ -32,6 +33,9 @@ final class SimulatedNetwork {
     double faultProbability;
 
     Interceptor interceptor = (_, _) -> Duration.ZERO;
+    /** Takes the IDs of the sender and the receiver, and returns an extra delay for one request or reply. */
+    ToLongBiFunction<String, String> linkDelayNanos = (_, _) -> 0;
+
     private final Simulation simulation;
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
@@ -110,7 +114,10 @@ final class SimulatedNetwork {
     private void transmit(Link link, Duration extraDelay, Runnable arrival) {
         if (!cutLinks.contains(link) && simulation.random.nextDouble() >= faultProbability) {
             simulation.schedule(
-                    extraDelay.toNanos() + simulation.drawLatency(TYPICAL_LATENCY_NANOS, faultProbability), arrival);
+                    extraDelay.toNanos()
+                            + linkDelayNanos.applyAsLong(link.sourceId(), link.targetId())
+                            + simulation.drawLatency(TYPICAL_LATENCY_NANOS, faultProbability),
+                    arrival);
         }
     }
 }

@@ -68,7 +68,8 @@ final class SimulatedStore implements FlushableStore {
                 this,
                 createWatermark(watermark),
                 keepsFormerWatermark ? createWatermark(formerWatermark) : null,
-                nodeId);
+                nodeId,
+                Runnable::run);
     }
 
     List<Watermark> getGroupWatermarks() {
