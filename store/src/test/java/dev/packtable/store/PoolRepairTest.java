@@ -432,16 +432,17 @@ class PoolRepairTest {
     private void dropForkTip() {
         damageFork(ObjectState.DEAD);
         RepositoryState damaged = readState(FORK);
-        assertThat(damaged.startWrite()
-                        .add(damaged.replaceRecord(damaged.getRecord().toBuilder()
-                                .clearSharedRefs()
-                                .build()))
+        assertThat(damaged.replaceRecord(
+                                damaged.startWrite(),
+                                damaged.getRecord().toBuilder()
+                                        .clearSharedRefs()
+                                        .build())
                         .tryCommit())
                 .isTrue();
         fixture.runMaintenance(UPSTREAM, COMPACT);
-        assertThat(readState(FORK)
-                        .startWrite()
-                        .add(damaged.replaceRecord(damaged.getRecord()))
+        RepositoryState compacted = readState(FORK);
+        assertThat(compacted
+                        .replaceRecord(compacted.startWrite(), damaged.getRecord())
                         .tryCommit())
                 .isTrue();
     }

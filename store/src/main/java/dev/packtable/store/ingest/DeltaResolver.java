@@ -64,7 +64,7 @@ final class DeltaResolver {
     void resolveThin(RepositoryState state, Map<ObjectId, NumberedObject> basesById) {
         var bases = List.copyOf(basesById.entrySet());
         if (!isParallel() && !bases.isEmpty()) {
-            state.getLoader().runRelocating(loader -> loader.loadRecentSegments(state::isReachable));
+            state.getLoader().runRelocating(loader -> loader.loadRecentSegments(state::isProbablyNeeded));
             state.getLoader()
                     .loadObjects(
                             bases.stream().map(base -> base.getValue().number()).toList());

@@ -59,7 +59,7 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
     /** Returns the write that publishes all but the segment. */
     PoolWrite createWrite(@Nullable StagedRefs refs) {
         ObjectLoader loader = state.getLoader();
-        PoolWrite write = state.startWrite().excludeFromGc(() -> push.computeReachable(loader));
+        PoolWrite write = state.startPushWrite().excludeFromGc(() -> push.computeReachable(loader));
         if (refs == null) {
             push.updates().forEach(update -> RefOverlay.addCell(write, state, update));
         } else {

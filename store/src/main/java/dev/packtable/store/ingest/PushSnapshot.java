@@ -26,8 +26,7 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
 
     /** Returns whether the push may rely on an object without sending it. */
     boolean isReachable(int number) {
-        return state.getReachable().contains(number)
-                || (source != null && source.getReachable().contains(number));
+        return state.isReachable(number) || (source != null && source.isReachable(number));
     }
 
     Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {

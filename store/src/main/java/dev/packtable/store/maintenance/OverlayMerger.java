@@ -2,16 +2,22 @@ package dev.packtable.store.maintenance;
 
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.LargeLayerMerge;
+import dev.packtable.store.refs.MergeMark;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,37 +26,57 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Merges the ref overlays of repositories into their snapshots. Thread-safe. */
+/**
+ * Merges the ref overlays of repositories into their snapshots. Thread-safe.
+ *
+ * <p>When merges follow each other closely, they {@linkplain MergeMark overlap}. The process that published the last one runs the
+ * next, and ends the series with a merge that empties the overlay. The other processes leave that repository alone.
+ */
 final class OverlayMerger {
     private static final Logger LOG = LoggerFactory.getLogger(OverlayMerger.class);
 
-    /** Each merge makes the running pushes retry. With reference counts, dropped history needs one only before GC. */
+    /** With reference counts, dropped history needs a merge only before GC. */
     private static final Duration DROPPED_HISTORY_DELAY = Duration.ofSeconds(1);
 
+    /** A push that takes less time from its read to its commit outlasts overlapping merges. */
+    private static final Duration MERGE_INTERVAL = Duration.ofSeconds(1);
+
+    /** A series ends if the overlay has not filled within this time. */
+    private static final Duration SERIES_IDLE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** After this time without a merge, the process that ran the series has probably failed. */
+    private static final Duration SERIES_TAKEOVER_TIMEOUT = Duration.ofSeconds(10);
+
     private final StoreServices services;
+    private final StoreRuntime runtime;
     private final BackgroundTasks tasks;
     private final boolean isAutomatic;
     private final Set<MemberId> mergingMembers = ConcurrentHashMap.newKeySet();
+    private final Set<MemberId> layerMergingMembers = ConcurrentHashMap.newKeySet();
 
     OverlayMerger(StoreServices services, BackgroundTasks tasks, boolean isAutomatic) {
         this.isAutomatic = isAutomatic;
         this.services = services;
         this.tasks = tasks;
+        runtime = services.runtime();
     }
 
     /** {@code state} is the one that the push was applied to. */
     void onPush(RepositoryState state, boolean hasDroppedHistory) {
-        if (!isAutomatic) {
+        if (!isAutomatic || isInSeries(state)) {
             return;
         }
         MemberId id = state.getId();
         long recordVersion = state.getRecordVersion();
-        if (services.runtime().exceeds(Threshold.OVERLAY_REF_COUNT, state.getOverlaySize() + 1L)
-                && !mergingMembers.contains(id)) {
+        if (runtime.exceeds(Threshold.OVERLAY_REF_COUNT, state.getOverlaySize() + 1L) && !mergingMembers.contains(id)) {
+            Duration delay = state.findMergeMark()
+                    .map(mark -> MERGE_INTERVAL.minus(mark.getAge(runtime)))
+                    .filter(Duration::isPositive)
+                    .orElse(Duration.ZERO);
             tasks.schedule(
                     "merge ref overlay",
                     id,
-                    Duration.ZERO,
+                    delay,
                     () -> tryMergeIf(id, current -> current.getRecordVersion() == recordVersion));
         }
         if (hasDroppedHistory && state.hasSnapshots()) {
@@ -63,10 +89,10 @@ final class OverlayMerger {
      * {@code parent} may be out of date now.
      */
     boolean mergeBeforeFork(RepositoryState parent) {
-        long inheritedCount = parent.listOverlay(0).stream()
+        long inheritedCount = parent.listUnmergedOverlay().stream()
                 .filter(ref -> RefNames.isBranchOrTag(ref.name()))
                 .count();
-        if (!services.runtime().exceeds(Threshold.COPIED_REF_COUNT, inheritedCount)) {
+        if (isInSeries(parent) || !runtime.exceeds(Threshold.COPIED_REF_COUNT, inheritedCount)) {
             return false;
         }
         try {
@@ -77,41 +103,107 @@ final class OverlayMerger {
         return true;
     }
 
+    private boolean isInSeries(RepositoryState state) {
+        return state.isBusy() && hasMarkWithin(state, SERIES_TAKEOVER_TIMEOUT);
+    }
+
+    private boolean hasMarkWithin(RepositoryState state, Duration maxAge) {
+        return state.findMergeMark()
+                .filter(mark -> mark.getAge(runtime).compareTo(maxAge) < 0)
+                .isPresent();
+    }
+
+    private boolean isOverlayFull(RepositoryState state) {
+        return runtime.exceeds(
+                Threshold.OVERLAY_REF_COUNT, state.listUnmergedOverlay().size());
+    }
+
     private void scheduleMergeOfDroppedHistory(MemberId id, Duration delay) {
         tasks.schedule("merge dropped refs", id, delay, () -> {
-            if (!tryMergeIf(id, current -> current.getOverlaySize() > 0)) {
+            if (!tryMergeIf(id, current -> current.getOverlaySize() > 0 && !isInSeries(current))) {
                 scheduleMergeOfDroppedHistory(id, DROPPED_HISTORY_DELAY);
             }
         });
     }
 
-    private boolean tryMergeIf(MemberId id, Predicate<RepositoryState> isDue) {
-        return tryMerge(
-                id,
-                () -> RepositoryState.read(services, id).filter(current -> !current.hasMoved() && isDue.test(current)));
+    /** Repeats until another merge has followed this process's merge of the cells up to {@code mergedVersion}. */
+    private void scheduleNextOfSeries(MemberId id, long mergedVersion) {
+        tasks.schedule(
+                "continue merges of ref overlay",
+                List.of(id, mergedVersion),
+                MERGE_INTERVAL,
+                () -> RepositoryState.read(services, id)
+                        .filter(current -> !current.hasMoved() && current.getOverlaySize() > 0)
+                        .filter(current -> current.findMergeMark().stream()
+                                .allMatch(mark -> mark.record().getMergedVersion() == mergedVersion))
+                        .ifPresent(current -> {
+                            boolean isDue = isOverlayFull(current) || !hasMarkWithin(current, SERIES_IDLE_TIMEOUT);
+                            if (!isDue || tryMerge(id, () -> Optional.of(current)) != Outcome.PUBLISHED) {
+                                scheduleNextOfSeries(id, mergedVersion);
+                            }
+                        }));
     }
 
     /** Returns false if this process is already merging the overlay of {@code id}. */
-    private boolean tryMerge(MemberId id, Supplier<Optional<RepositoryState>> stateReader) {
+    private boolean tryMergeIf(MemberId id, Predicate<RepositoryState> isDue) {
+        return tryMerge(
+                        id,
+                        () -> RepositoryState.read(services, id)
+                                .filter(current -> !current.hasMoved() && isDue.test(current)))
+                != Outcome.ALREADY_RUNNING;
+    }
+
+    private Outcome tryMerge(MemberId id, Supplier<Optional<RepositoryState>> stateReader) {
         if (!mergingMembers.add(id)) {
-            return false;
+            return Outcome.ALREADY_RUNNING;
         }
         Optional<StagedRefs> published;
         try {
             published = stateReader
                     .get()
                     .map(current -> StagedRefs.writeOverlay(services, current))
-                    .filter(staged -> staged.addTo(staged.base().startWrite()).tryCommit());
+                    .filter(this::tryPublish);
         } finally {
             mergingMembers.remove(id);
         }
-        published
-                .filter(staged -> isAutomatic)
-                .ifPresent(staged -> tasks.schedule(
-                        "merge large ref layers",
-                        staged.base().getVersion(),
-                        Duration.ZERO,
-                        () -> LargeLayerMerge.mergeIfDue(services, staged)));
+        published.filter(_ -> isAutomatic).ifPresent(this::scheduleLayerMerge);
+        return published.isPresent() ? Outcome.PUBLISHED : Outcome.NOT_PUBLISHED;
+    }
+
+    private boolean tryPublish(StagedRefs staged) {
+        RepositoryState base = staged.base();
+        PoolWrite write = base.startWrite();
+        if (!isAutomatic || !services.metadata().isEnabled(ClusterVersion.V4) || !isOverlayFull(base)) {
+            return staged.addTo(write).tryCommit();
+        }
+        if (!hasMarkWithin(base, SERIES_TAKEOVER_TIMEOUT)) {
+            return staged.addWithFirstMark(write).tryCommit();
+        }
+        if (!staged.addWithNextMark(write).tryCommit()) {
+            return false;
+        }
+        runtime.recordPath(RarePath.OVERLAY_MERGES_OVERLAP);
+        scheduleNextOfSeries(base.getId(), staged.getBaseVersion());
         return true;
+    }
+
+    private void scheduleLayerMerge(StagedRefs published) {
+        MemberId id = published.base().getId();
+        tasks.schedule("merge large ref layers", published.base().getVersion(), Duration.ZERO, () -> {
+            // A merge of a million rows outlasts the next merges of the overlay, which would each start it again.
+            if (layerMergingMembers.add(id)) {
+                try {
+                    LargeLayerMerge.mergeIfDue(services, published);
+                } finally {
+                    layerMergingMembers.remove(id);
+                }
+            }
+        });
+    }
+
+    private enum Outcome {
+        PUBLISHED,
+        NOT_PUBLISHED,
+        ALREADY_RUNNING
     }
 }

@@ -1,8 +1,6 @@
 package dev.packtable.store.pack;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
-import static org.eclipse.jgit.lib.Constants.R_HEADS;
-import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.index.NumberedObject;
@@ -13,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,19 +24,10 @@ final class RequestedObjects {
     /** Looks for wants among the refs first, so that a clone of many refs needs no index lookup. */
     RequestedObjects(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> otherIds) {
         state.startTransfer(() -> objects.putAll(state.findReachable(otherIds)));
+        if (!wants.isEmpty()) {
+            objects.putAll(state.findRefTargets(wants, (long) SCANNED_REFS_PER_WANT * wants.size()));
+        }
         Set<ObjectId> unresolved = new HashSet<>(wants);
-        Stream.concat(
-                        state.getRefs().list(R_HEADS, ""),
-                        Stream.concat(
-                                state.getRefs().list(R_TAGS, ""),
-                                state.getRefs().listAll()))
-                .limit((long) SCANNED_REFS_PER_WANT * wants.size())
-                .takeWhile(_ -> !unresolved.isEmpty())
-                .forEach(ref -> {
-                    if (unresolved.remove(ref.getId())) {
-                        objects.put(ref.getId(), ref.getTarget());
-                    }
-                });
         unresolved.removeAll(objects.keySet());
         objects.putAll(state.findReachable(unresolved));
     }

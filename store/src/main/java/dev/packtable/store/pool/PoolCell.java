@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.proto.MergeMarkRecord;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.RefRecord;
@@ -70,6 +71,9 @@ public final class PoolCell<T> {
     /** By member and ref name: a value that overrides the repository's snapshots. */
     public static final PoolCell<RefRecord> REF = defineRecord('o', RefRecord.parser(), null);
 
+    /** By member and slot, 0 or 1: one of the last two merges of its overlay. Since cluster version 4. */
+    public static final PoolCell<MergeMarkRecord> MERGE_MARK = defineRecord('p', MergeMarkRecord.parser(), null);
+
     /** By member and nonce: the ref updates of one push. */
     public static final PoolCell<RefLogRecord> REF_LOG = defineRecord('l', RefLogRecord.parser(), null);
 
@@ -114,7 +118,7 @@ public final class PoolCell<T> {
 
     /** The kinds whose suffix starts with a member, except {@link #QUARANTINE_KINDS}. */
     public static final List<PoolCell<?>> MEMBER_KINDS =
-            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE);
+            List.of(REPOSITORY, REF, MERGE_MARK, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE);
 
     /** The kinds whose suffix starts with a member and a time. They outlast a detach. */
     public static final List<PoolCell<?>> QUARANTINE_KINDS = List.of(QUARANTINE, QUARANTINE_PROBE);

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -14,7 +15,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Finds by ID those of {@code reachable} that GC has removed since {@code loader} was read. The sweep may have deleted their
  * index cells, so a lookup that misses one would contradict the refs that were read with {@code loader}.
  */
-public record RemovedObjects(ObjectLoader loader, RoaringBitmap reachable) {
+public record RemovedObjects(ObjectLoader loader, Supplier<RoaringBitmap> reachable) {
     /** Adds to {@code found}, the result of an index lookup of {@code ids}, what the index no longer has. */
     public void completeLookup(Collection<ObjectId> ids, Map<ObjectId, NumberedObject> found) {
         Set<ObjectId> missingIds =
@@ -42,7 +43,7 @@ public record RemovedObjects(ObjectLoader loader, RoaringBitmap reachable) {
         return loader.tryRefresh()
                 .map(current -> current.getSnapshot().hasSameDead(loader.getSnapshot())
                         ? new RoaringBitmap()
-                        : RoaringBitmap.and(reachable, current.getDead()))
-                .orElse(reachable);
+                        : RoaringBitmap.and(reachable.get(), current.getDead()))
+                .orElseGet(reachable);
     }
 }

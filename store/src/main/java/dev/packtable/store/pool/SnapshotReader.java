@@ -41,7 +41,7 @@ record SnapshotReader(PoolMetadata metadata, SharedCache cache) {
             List<VersionedCell> newSegments = cells.list(PoolCell.PUSHED_SEGMENT);
             Manifest manifest = cached.advance(cells.getVersion(), controlCell, newSegments);
             if (!newSegments.isEmpty()) {
-                cache.put(key, manifest);
+                cache.putIfNewer(key, manifest, Manifest::getVersion);
             }
             return factory.apply(new PoolSnapshot(id, manifest), cells);
         });

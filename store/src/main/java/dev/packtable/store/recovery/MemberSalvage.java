@@ -174,7 +174,7 @@ final class MemberSalvage {
                 .build();
         ByteString key = PoolCell.REPOSITORY.getKey(state.getId().member());
         return new RepositoryState(
-                services, loader, new VersionedCell(key, record.toByteString(), state.getRecordVersion()), List.of());
+                services, loader, new VersionedCell(key, record.toByteString(), state.getRecordVersion()));
     }
 
     /** Returns the values that each ref has had since it was last created, the oldest first. */

@@ -29,7 +29,8 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
             return new InheritedRefs(shared.snapshot(), shared.changes());
         }
         ChunkWriter writer = services.createChunkWriter(parent.getLoader().getSnapshot());
-        RefSnapshot snapshot = shared.writeSnapshot(new Graph(parent.getLoader()), writer, Integer.MAX_VALUE);
+        RefSnapshot snapshot = shared.writeSnapshot(
+                new Graph(parent.getLoader()), writer, StagedRefs.getMaxAbsorbedRowCount(services));
         writer.flush();
         return new InheritedRefs(snapshot, List.of());
     }

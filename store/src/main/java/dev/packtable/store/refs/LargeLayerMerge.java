@@ -52,11 +52,11 @@ public final class LargeLayerMerge {
                             RefSnapshot.Builder result = merged.replaceLayers(stack, start, start + mergedCount);
                             RepositoryRecord.Builder record = current.getRecord().toBuilder();
                             services.runtime().recordPath(RarePath.LARGE_REF_LAYERS_MERGED);
-                            return current.startWrite()
-                                    .require(new Condition.SameGeneration(writeId.startVersion()))
-                                    .add(current.replaceRecord(
+                            return current.replaceSnapshots(
+                                            current.startPoolWrite(),
                                             (isShared ? record.setSharedRefs(result) : record.setPrivateRefs(result))
-                                                    .build()))
+                                                    .build())
+                                    .require(new Condition.SameGeneration(writeId.startVersion()))
                                     .tryCommit();
                         })
                         .orElse(true));

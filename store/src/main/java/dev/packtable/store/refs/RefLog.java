@@ -115,8 +115,7 @@ public final class RefLog {
     /** Starts the write that empties the log. Rewriting the record fences a concurrent detach, or an archive of release 0.3.0. */
     public static PoolWrite startClearing(RepositoryState state) {
         long member = state.getId().member();
-        return requireUnchanged(state.startWrite(), state)
-                .add(state.replaceRecord(state.getRecord()))
+        return state.replaceRecord(requireUnchanged(state.startWrite(), state), state.getRecord())
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange(member)))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange(member)))
                 .add(Mutation.deleteKey(PoolCell.REF_LOG_ARCHIVE.getKey(member)));

@@ -54,9 +54,8 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
 
     /** Starts the publication, which applies only if no ref has changed since {@code base}. */
     public PoolWrite startWrite() {
-        PoolWrite write = base.startWrite()
-                .requireNoneNewer(PoolCell.REF.getRange(base.getId().member()))
-                .add(base.replaceRecord(record));
+        PoolWrite write = base.replaceRecord(base.startWrite(), record)
+                .requireNoneNewer(PoolCell.REF.getRange(base.getId().member()));
         for (RefEntry update : overlayUpdates) {
             write.put(
                     RepositoryState.getRefKey(base.getId(), update.name()),

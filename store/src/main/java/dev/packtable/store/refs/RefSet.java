@@ -1,6 +1,7 @@
 package dev.packtable.store.refs;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RawRef;
@@ -17,16 +18,19 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The refs that a stack of layers defines. Immutable and thread-safe. */
 public final class RefSet {
+    private final OverlayRefs overlay;
     private final List<RefLayer> layers;
     private final List<RefLayer> sharedLayers;
     private final List<RefLayer> privateLayers;
 
     RefSet(List<RefLayer> layersNewestFirst) {
-        this(layersNewestFirst, layersNewestFirst, layersNewestFirst);
+        this(OverlayRefs.EMPTY, layersNewestFirst, layersNewestFirst, layersNewestFirst);
     }
 
     /** Each list has the newest first. The last two omit the layers that can have no name of their namespace. */
-    private RefSet(List<RefLayer> layers, List<RefLayer> sharedLayers, List<RefLayer> privateLayers) {
+    private RefSet(
+            OverlayRefs overlay, List<RefLayer> layers, List<RefLayer> sharedLayers, List<RefLayer> privateLayers) {
+        this.overlay = overlay;
         this.layers = layers;
         this.sharedLayers = sharedLayers;
         this.privateLayers = privateLayers;
@@ -37,19 +41,11 @@ public final class RefSet {
                 loader, RefSnapshot.newBuilder().addAllLayers(layersNewestFirst).build()));
     }
 
-    /** Opens the layers of both snapshots of {@code record} in one batch. {@code overlay} is sorted by name. */
-    static RefSet read(ObjectLoader loader, RepositoryRecord record, List<RefEntry> overlay) {
+    /** Opens the layers of both snapshots of {@code record} in one batch. */
+    static RefSet read(ObjectLoader loader, RepositoryRecord record, OverlayRefs overlay) {
         List<RefLayer> stored = RefLayer.readAll(loader, record.getSharedRefs(), record.getPrivateRefs());
         int sharedCount = record.getSharedRefs().getLayersCount();
-        List<RefLayer> newest = overlay.isEmpty() ? List.of() : List.of(RefLayer.create(overlay.iterator()));
-        return new RefSet(
-                concatLayers(newest, stored),
-                concatLayers(newest, stored.subList(0, sharedCount)),
-                concatLayers(newest, stored.subList(sharedCount, stored.size())));
-    }
-
-    private static List<RefLayer> concatLayers(List<RefLayer> newer, List<RefLayer> older) {
-        return Stream.concat(newer.stream(), older.stream()).toList();
+        return new RefSet(overlay, stored, stored.subList(0, sharedCount), stored.subList(sharedCount, stored.size()));
     }
 
     /** Returns the stored form of a layer. */
@@ -58,6 +54,10 @@ public final class RefSet {
     }
 
     public Optional<RefEntry> find(String name) {
+        RefEntry change = overlay.find(name);
+        if (change != null) {
+            return change.isDeletion() ? Optional.empty() : Optional.of(change);
+        }
         List<RefLayer> selected = selectLayers(name);
         boolean isPrefetched = false;
         for (RefLayer layer : selected) {
@@ -79,16 +79,29 @@ public final class RefSet {
 
     /** Returns, in order, the refs whose name starts with {@code prefix} and sorts after {@code after}. */
     public Stream<RefEntry> list(String prefix, String after) {
-        return new MergingCursor(selectLayers(prefix), prefix, after).toStream().filter(entry -> !entry.isDeletion());
+        return createCursor(prefix, after).toStream().filter(entry -> !entry.isDeletion());
     }
 
     /** Like {@link #list}, without allocating per ref. */
     public void scan(String prefix, RawRef.Visitor visitor) throws IOException {
-        for (MergingCursor rows = new MergingCursor(selectLayers(prefix), prefix, ""); rows.advance(); ) {
+        for (MergingCursor rows = createCursor(prefix, ""); rows.advance(); ) {
             if (!rows.getRow().isDeletion() && !visitor.visitRef(rows.getRow())) {
                 return;
             }
         }
+    }
+
+    private MergingCursor createCursor(String prefix, String after) {
+        return new MergingCursor(addOverlay(selectLayers(prefix), prefix, after), prefix, after);
+    }
+
+    /** Puts a layer with only the selected range of the overlay on top of {@code stored}. */
+    private List<RefLayer> addOverlay(List<RefLayer> stored, String prefix, String start) {
+        List<RefEntry> changes = overlay.listRange(prefix, start);
+        return changes.isEmpty()
+                ? stored
+                : Stream.concat(Stream.of(RefLayer.create(changes.iterator())), stored.stream())
+                        .toList();
     }
 
     private List<RefLayer> selectLayers(String prefix) {
@@ -104,7 +117,7 @@ public final class RefSet {
 
     /** Returns the annotated tags whose peeled target is among {@code numbers}. */
     public Stream<RefEntry> findTags(RoaringBitmap numbers) {
-        return sharedLayers.stream()
+        return addOverlay(sharedLayers, R_TAGS, "").stream()
                 .flatMap(layer -> layer.findTagNames(numbers))
                 .flatMap(name -> find(name).stream())
                 .filter(entry -> entry.record().getType() == OBJ_TAG

@@ -1,5 +1,8 @@
 package dev.packtable.store.refs;
 
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+import static org.eclipse.jgit.lib.Constants.R_TAGS;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
@@ -24,8 +27,11 @@ import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.DataLossException;
@@ -36,12 +42,16 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -50,39 +60,54 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A repository's record and refs, and its pool, as one read returned them. Immutable and thread-safe. */
 public final class RepositoryState {
+    private static final int MAX_WITNESS_COUNT = 8;
 
     private final StoreServices services;
-
     private final ObjectLoader loader;
     private final MemberId id;
-    private final VersionedCell cell;
+    private final RepositoryCells cells;
     private final RepositoryRecord record;
-    private final List<VersionedCell> overlayCells;
     private final boolean isPushPaused;
+    private final List<String> witnessNames;
     private volatile @Nullable RefSet refs;
+    private volatile @Nullable List<WitnessRefs> witnesses;
     private volatile @Nullable RoaringBitmap reachable;
 
-    public RepositoryState(
-            StoreServices services, ObjectLoader loader, VersionedCell cell, List<VersionedCell> overlayCells) {
-        this(services, loader, cell, overlayCells, /* isPushPaused= */ false);
+    /** Creates a state with the record in {@code cell}, and no overlay. */
+    public RepositoryState(StoreServices services, ObjectLoader loader, VersionedCell cell) {
+        this(
+                services,
+                loader,
+                new RepositoryCells(
+                        loader.getManifest().getVersion(),
+                        cell,
+                        PoolCell.REPOSITORY.decode(cell),
+                        OverlayRefs.EMPTY,
+                        /* mark= */ null),
+                /* isPushPaused= */ false);
+    }
+
+    RepositoryState(StoreServices services, ObjectLoader loader, RepositoryCells cells, boolean isPushPaused) {
+        this(services, loader, cells, isPushPaused, List.of());
     }
 
     private RepositoryState(
             StoreServices services,
             ObjectLoader loader,
-            VersionedCell cell,
-            List<VersionedCell> overlayCells,
-            boolean isPushPaused) {
+            RepositoryCells cells,
+            boolean isPushPaused,
+            List<String> witnessNames) {
         this.services = services;
         this.isPushPaused = isPushPaused;
         this.loader = loader;
-        this.cell = cell;
-        this.overlayCells = overlayCells;
-        id = new MemberId(loader.getPoolId(), PoolCell.parseMember(cell.key()));
-        RepositoryRecord stored = PoolCell.REPOSITORY.decode(cell);
-        record = MetadataTable.mayBeReverted(cell, loader.getManifest().getVersion())
-                ? restrictSettings(stored)
-                : stored;
+        this.cells = cells;
+        this.witnessNames = witnessNames;
+        id = new MemberId(
+                loader.getPoolId(), PoolCell.parseMember(cells.recordCell().key()));
+        record = MetadataTable.mayBeReverted(
+                        cells.recordCell(), loader.getManifest().getVersion())
+                ? restrictSettings(cells.record())
+                : cells.record();
     }
 
     /** Every writer starts from the result, so only a change of settings lifts these restrictions. */
@@ -105,27 +130,7 @@ public final class RepositoryState {
 
     /** Reads those of {@code members} that exist, at one instant. */
     public static List<RepositoryState> readAll(StoreServices services, PoolId poolId, List<Long> members) {
-        RangeQuery[] queries = new RangeQuery[3 * members.size() + 1];
-        queries[3 * members.size()] = PushPause.createPoolQuery();
-        for (int i = 0; i < members.size(); i++) {
-            queries[3 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
-            queries[3 * i + 1] = PoolCell.REF.createQuery(members.get(i));
-            queries[3 * i + 2] = PushPause.createQuery(members.get(i));
-        }
-        List<RepositoryState> states = new ArrayList<>();
-        services.readPool(poolId, queries).ifPresent(read -> {
-            for (long member : members) {
-                for (VersionedCell repositoryCell : read.cells().list(PoolCell.REPOSITORY, member)) {
-                    states.add(new RepositoryState(
-                            services,
-                            read.loader(),
-                            repositoryCell,
-                            read.cells().list(PoolCell.REF, member),
-                            PushPause.isActive(services.runtime(), read.cells(), member)));
-                }
-            }
-        });
-        return states;
+        return new RepositoryReader(services, poolId).readAll(members);
     }
 
     public static ByteString getRefKey(MemberId id, String refName) {
@@ -149,6 +154,19 @@ public final class RepositoryState {
                 .findFirst()
                 .orElseThrow(() -> new StaleSnapshotException(
                         "repository " + record.getName() + " was renamed, detached or deleted during the request"));
+    }
+
+    /** Returns this state for a request that probably needs the history of {@code refNames}. That changes only its costs. */
+    public RepositoryState withWitnesses(Stream<String> refNames) {
+        RepositoryState state = new RepositoryState(
+                services,
+                loader,
+                cells,
+                isPushPaused,
+                refNames.limit(MAX_WITNESS_COUNT).toList());
+        state.refs = refs;
+        state.reachable = reachable;
+        return state;
     }
 
     /** Returns false after a rename since {@code earlier}. From cluster version 3, that includes one that was undone. */
@@ -213,7 +231,17 @@ public final class RepositoryState {
     }
 
     public long getRecordVersion() {
-        return cell.version();
+        return cells.recordCell().version();
+    }
+
+    /** Returns the mark of the last merge of the overlay, unless another write has changed the settings or refs of the record since. */
+    public Optional<MergeMark> findMergeMark() {
+        return Optional.ofNullable(cells.mark());
+    }
+
+    /** Returns whether this repository gets so many pushes that a request should not read ahead in those of other clients. */
+    public boolean isBusy() {
+        return cells.isBusy();
     }
 
     public boolean hasMoved() {
@@ -237,19 +265,19 @@ public final class RepositoryState {
     }
 
     public RepositoryVersion getVersion() {
-        long version = overlayCells.stream().mapToLong(VersionedCell::version).reduce(cell.version(), Math::max);
+        long version = Math.max(getRecordVersion(), cells.overlay().getMaxVersion());
         return new RepositoryVersion(id.pool().value(), id.member(), version);
     }
 
     /** Returns the overlay's entries that were put after {@code version}, in name order. */
     public List<RefEntry> listOverlay(long version) {
-        int prefixLength = getRefKey(id, "").size();
-        return overlayCells.stream()
-                .filter(overlayCell -> overlayCell.version() > version)
-                .map(overlayCell -> new RefEntry(
-                        Codecs.decodeRefName(overlayCell.key().substring(prefixLength)),
-                        PoolCell.REF.decode(overlayCell)))
-                .toList();
+        return cells.overlay().selectNewer(version).listAll();
+    }
+
+    /** Returns the overlay's entries that the snapshots lack, in name order. */
+    public List<RefEntry> listUnmergedOverlay() {
+        return listOverlay(
+                findMergeMark().map(mark -> mark.record().getMergedVersion()).orElse(0L));
     }
 
     public boolean hasSnapshots() {
@@ -292,16 +320,41 @@ public final class RepositoryState {
     }
 
     public int getOverlaySize() {
-        return overlayCells.size();
+        return cells.overlay().getSize();
     }
 
     public RefSet getRefs() {
         RefSet result = refs;
         if (result == null) {
-            result = RefSet.read(loader, record, listOverlay(0));
+            result = RefSet.read(loader, record, cells.overlay());
             refs = result;
         }
         return result;
+    }
+
+    /** Returns the targets of those of {@code ids} that are among about {@code scannedRefCount} refs which clients often fetch. */
+    public Map<ObjectId, NumberedObject> findRefTargets(Collection<ObjectId> ids, long scannedRefCount) {
+        Set<ObjectId> missingIds = new HashSet<>(ids);
+        Map<ObjectId, NumberedObject> found = new HashMap<>();
+        Consumer<RefEntry> visitor = ref -> {
+            if (missingIds.remove(ref.getId())) {
+                found.put(ref.getId(), ref.getTarget());
+            }
+        };
+        if (isBusy()) {
+            getRefs().find(getSettings().getHeadTarget()).ifPresent(visitor);
+            // A scan encodes the overlay, which would cost more than the lookups that it saves.
+            if (missingIds.isEmpty() || scannedRefCount < getOverlaySize()) {
+                return found;
+            }
+        }
+        Stream.concat(
+                        getRefs().list(R_HEADS, ""),
+                        Stream.concat(getRefs().list(R_TAGS, ""), getRefs().listAll()))
+                .limit(scannedRefCount)
+                .takeWhile(_ -> !missingIds.isEmpty())
+                .forEach(visitor);
+        return found;
     }
 
     /** Returns exactly the objects that the refs reach. The caller must not modify the bitmap. */
@@ -312,6 +365,9 @@ public final class RepositoryState {
                     new ReachableKey(getVersion()),
                     () -> loader.callRelocating(current -> computeReachable(List.of(), new Graph(current))));
             reachable = result;
+            if (hasLargeOverlay()) {
+                services.caches().derived().put(new LargeOverlayKey(id), true);
+            }
         }
         return result;
     }
@@ -354,7 +410,7 @@ public final class RepositoryState {
      * round trip also loads the refs, the stored bitmaps and the segment headers. See journal/cold-fetches.md.
      */
     public void startTransfer(Runnable... firstReads) {
-        if (!loader.selectInitialSegments(id.getLayoutGroup())) {
+        if (isBusy() || !loader.selectInitialSegments(id.getLayoutGroup())) {
             Stream.of(firstReads).forEach(Runnable::run);
             return;
         }
@@ -382,16 +438,78 @@ public final class RepositoryState {
     }
 
     public boolean isReachable(int number) {
-        return getReachable().contains(number);
+        return isReachedByWitness(number)
+                || (!getWitnesses().isEmpty()
+                        && cells.overlay().hasRef(ref -> ref.record().getNumber() == number))
+                || getReachable().contains(number);
+    }
+
+    /** Like {@link #isReachable}, but can miss objects that the request probably does not need. */
+    public boolean isProbablyNeeded(int number) {
+        return getWitnesses().isEmpty() ? isReachable(number) : isReachedByWitness(number);
+    }
+
+    public boolean hasMoreObjectsThan(int objectCount) {
+        return getWitnesses().stream().anyMatch(refs -> refs.getClosure().cardinalityExceeds(objectCount))
+                || getReachable().cardinalityExceeds(objectCount);
+    }
+
+    private boolean isReachedByWitness(int number) {
+        List<WitnessRefs> candidates = getWitnesses();
+        if (candidates.isEmpty()
+                || !(candidates.stream().anyMatch(refs -> refs.isTip(number))
+                        || candidates.stream()
+                                .anyMatch(refs -> refs.getClosure().contains(number)))) {
+            return false;
+        }
+        services.runtime().recordPath(RarePath.REACHABILITY_PROVED_BY_WITNESS);
+        return true;
+    }
+
+    /** Returns none if {@link #getReachable} is cached, or if later requests will probably share it. */
+    private List<WitnessRefs> getWitnesses() {
+        List<WitnessRefs> result = witnesses;
+        if (result == null) {
+            SharedCache cache = services.caches().derived();
+            boolean isMoving = isBusy() || (hasLargeOverlay() && cache.contains(new LargeOverlayKey(id)));
+            result = isMoving && reachable == null && !cache.contains(new ReachableKey(getVersion()))
+                    ? List.of(
+                            findWitnesses(List.of(getSettings().getHeadTarget()), /* isCached= */ true),
+                            findWitnesses(witnessNames, /* isCached= */ false))
+                    : List.of();
+            witnesses = result;
+        }
+        return result;
+    }
+
+    private WitnessRefs findWitnesses(List<String> names, boolean isCached) {
+        return new WitnessRefs(
+                loader,
+                names.stream().flatMap(name -> getRefs().find(name).stream()).toList(),
+                isCached);
+    }
+
+    private boolean hasLargeOverlay() {
+        return services.runtime().exceeds(Threshold.UNWITNESSED_OVERLAY_REF_COUNT, getOverlaySize());
     }
 
     public RemovedObjects getRemovedObjects() {
-        return new RemovedObjects(loader, getReachable());
+        return new RemovedObjects(loader, this::getReachable);
     }
 
     /** Starts a write that applies only if the control cell and this record are unchanged, and no recovery has intervened. */
     public PoolWrite startWrite() {
-        return startPoolWrite().require(Condition.requireUnchanged(cell));
+        return startPoolWrite().require(Condition.requireUnchanged(cells.recordCell()));
+    }
+
+    /**
+     * Like {@link #startWrite}, but one {@linkplain MergeMark overlapping merge} and any merges of layers may have changed the record.
+     * The overlay still has every cell that was put since this state was read.
+     */
+    public PoolWrite startPushWrite() {
+        return findMergeMark()
+                .map(mark -> startPoolWrite().require(Condition.requireUnchanged(mark.cell())))
+                .orElseGet(this::startWrite);
     }
 
     /** Like {@link #startWrite}, but this record may have changed. */
@@ -420,12 +538,12 @@ public final class RepositoryState {
     /** Reduces the pointer of a detach to its name and target. Returns false if its record has changed. */
     public boolean tryDiscardRetainedSource() {
         List<Mutation> mutations = listDeletions();
-        mutations.add(replaceRecord(RepositoryRecord.newBuilder()
+        mutations.add(createRecordPut(RepositoryRecord.newBuilder()
                 .setName(record.getName())
                 .setMovedTo(record.getMovedTo())
                 .build()));
         return services.metadata()
-                .write(id.pool(), List.of(Condition.requireUnchanged(cell)), mutations)
+                .write(id.pool(), List.of(Condition.requireUnchanged(cells.recordCell())), mutations)
                 .isApplied();
     }
 
@@ -438,8 +556,20 @@ public final class RepositoryState {
         return mutations;
     }
 
-    /** Returns the mutation that replaces this repository's record. */
-    public Mutation replaceRecord(RepositoryRecord newRecord) {
+    /** Makes {@code write} replace this repository's record if it is unchanged, and returns {@code write}. Running pushes then retry. */
+    public PoolWrite replaceRecord(PoolWrite write, RepositoryRecord newRecord) {
+        return services.metadata().isEnabled(ClusterVersion.V4) || cells.mark() != null
+                ? replaceSnapshots(write, newRecord)
+                        .add(Mutation.deleteRange(PoolCell.MERGE_MARK.getRange(id.member())))
+                : replaceSnapshots(write, newRecord);
+    }
+
+    /** Like {@link #replaceRecord}, for a {@code newRecord} that changes no setting and no ref. It keeps the merge marks. */
+    PoolWrite replaceSnapshots(PoolWrite write, RepositoryRecord newRecord) {
+        return write.require(Condition.requireUnchanged(cells.recordCell())).add(createRecordPut(newRecord));
+    }
+
+    private Mutation createRecordPut(RepositoryRecord newRecord) {
         return PoolCell.REPOSITORY.createPut(newRecord, id.member());
     }
 
@@ -455,7 +585,7 @@ public final class RepositoryState {
 
     private RefNamespace getNamespace(boolean isShared, List<RefEntry> updates) {
         SortedMap<String, RefEntry> changes = new TreeMap<>();
-        for (List<RefEntry> entries : List.of(listOverlay(0), updates)) {
+        for (List<RefEntry> entries : List.of(listUnmergedOverlay(), updates)) {
             for (RefEntry entry : entries) {
                 if (RefNames.isBranchOrTag(entry.name()) == isShared) {
                     changes.put(entry.name(), entry);
@@ -482,6 +612,14 @@ public final class RepositoryState {
     }
 
     private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
+
+    /** Present if this process has computed what the repository reached with a large overlay. */
+    private record LargeOverlayKey(MemberId id) implements SharedCache.Key<Boolean> {
+        @Override
+        public int getSizeBytes(Boolean value) {
+            return 0;
+        }
+    }
 
     private record VisibleReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
 }

@@ -36,7 +36,7 @@ public final class SettingsChanges {
                     change, state.getId().member(), RefLog.toSequence(state, state.getRecordVersion())));
         }
         EventMarks.markChange(write, state);
-        return write.add(state.replaceRecord(newRecord));
+        return state.replaceRecord(write, newRecord);
     }
 
     /** Returns the stored changes with their sequences, the oldest first. They can be newer than {@code state}. */

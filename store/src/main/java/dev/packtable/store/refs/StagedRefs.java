@@ -26,10 +26,13 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
 
     /** Stores the overlay of {@code base} in a time that does not grow with its refs. {@link LargeLayerMerge} does the rest. */
     public static StagedRefs writeOverlay(StoreServices services, RepositoryState base) {
-        int maxAbsorbedRowCount = services.metadata().isEnabled(ClusterVersion.V4)
+        return write(services, base, List.of(), new Graph(base.getLoader()), getMaxAbsorbedRowCount(services));
+    }
+
+    static int getMaxAbsorbedRowCount(StoreServices services) {
+        return services.metadata().isEnabled(ClusterVersion.V4)
                 ? services.runtime().getThreshold(Threshold.SMALL_LAYER_ROW_COUNT)
                 : Integer.MAX_VALUE;
-        return write(services, base, List.of(), new Graph(base.getLoader()), maxAbsorbedRowCount);
     }
 
     private static StagedRefs write(
@@ -63,8 +66,20 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
 
     /** Adds the publication to {@code write}. Overlay cells that are newer than {@code base} stay. */
     public PoolWrite addTo(PoolWrite write) {
-        return write.add(base.replaceRecord(record))
+        return base.replaceRecord(write, record)
                 .add(new Mutation.Delete(PoolCell.REF.getRange(base.getId().member()), getBaseVersion()));
+    }
+
+    /** Like {@link #addTo} for the result of {@link #writeOverlay}, and leaves a {@link MergeMark}. Needs cluster version 4. */
+    public PoolWrite addWithFirstMark(PoolWrite write) {
+        MergeMark.addFirst(addTo(write), base.getId().member(), getBaseVersion());
+        return write;
+    }
+
+    /** Like {@link #addWithFirstMark}, as an overlapping merge. The state that was merged must have a mark. */
+    public PoolWrite addWithNextMark(PoolWrite write) {
+        base.findMergeMark().orElseThrow().addNext(base.replaceSnapshots(write, record), getBaseVersion());
+        return write;
     }
 
     /** Reads back the stored bitmaps of what the refs reach. */
@@ -74,7 +89,7 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
                 ReferenceCounts.readReachable(base.getLoader(), record.getPrivateRefs()));
     }
 
-    private long getBaseVersion() {
+    public long getBaseVersion() {
         return base.getLoader().getManifest().getVersion();
     }
 }

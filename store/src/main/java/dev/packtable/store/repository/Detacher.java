@@ -141,9 +141,8 @@ record Detacher(
                 .setSequenceOffset(source.getRecord().getSequenceOffset()
                         + source.getLoader().getManifest().getVersion())
                 .build();
-        boolean isCopied = SettingsChanges.copyChanges(copy.startWrite(), source, copyId)
+        boolean isCopied = SettingsChanges.copyChanges(copy.replaceRecord(copy.startWrite(), record), source, copyId)
                 .require(unfenced)
-                .add(copy.replaceRecord(record))
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange()))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))
                 .put(
@@ -157,8 +156,8 @@ record Detacher(
             return true;
         }
         // The next round pushes into the copy, which must not refuse that because of the source's settings.
-        Mutation removeRestrictions = copy.replaceRecord(
-                copy.getRecord().toBuilder().clearDefaultBranch().build());
+        Mutation removeRestrictions = PoolCell.REPOSITORY.createPut(
+                copy.getRecord().toBuilder().clearDefaultBranch().build(), copyId.member());
         if (!services.metadata()
                 .write(copyId.pool(), List.of(unfenced), List.of(removeRestrictions))
                 .isApplied()) {
@@ -178,10 +177,10 @@ record Detacher(
                                 .setCopyVersion(readCopyVersion(copy))
                                 .setChunkGeneration(chunkGeneration))
                 : RepositoryRecord.newBuilder().setName(source.getRecord().getName());
-        PoolWrite move = (isRetained ? source.startWrite() : source.startMove())
-                .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
-                .add(source.replaceRecord(
-                        pointer.setMovedTo(copy.getId().toBytes()).build()));
+        PoolWrite move = source.replaceRecord(
+                        isRetained ? source.startWrite() : source.startMove(),
+                        pointer.setMovedTo(copy.getId().toBytes()).build())
+                .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()));
         EventMarks.markDetach(move, source, copy.getId());
         return move;
     }
@@ -226,8 +225,7 @@ record Detacher(
             services.metadata().write(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
             pointer.ifPresent(this::removePointer);
         } else if (source.stream()
-                .allMatch(state -> state.startWrite()
-                        .add(state.replaceRecord(state.getRecord()))
+                .allMatch(state -> state.replaceRecord(state.startWrite(), state.getRecord())
                         .tryCommit())) {
             services.metadata()
                     .write(

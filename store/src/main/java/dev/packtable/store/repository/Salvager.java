@@ -227,7 +227,7 @@ public final class Salvager {
                 .clearRestoredId()
                 .setHasPublicIdSinceCreation(true)
                 .build();
-        PoolWrite write = state.startWrite().add(state.replaceRecord(record));
+        PoolWrite write = state.replaceRecord(state.startWrite(), record);
         ids.reserveId(RepositoryState.getPublicId(state.getId(), record), state.getId())
                 .forEach(write::require);
         EventMarks.markCreation(services, state.getId(), record).ifPresent(write::add);

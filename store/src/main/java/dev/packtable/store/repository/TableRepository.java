@@ -11,6 +11,7 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
+import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
@@ -123,8 +124,7 @@ record TableRepository(
 
     @Override
     public boolean hasMoreObjectsThan(int objectCount) {
-        return getPoolStatistics().objectCount() > objectCount
-                && state.getReachable().cardinalityExceeds(objectCount);
+        return getPoolStatistics().objectCount() > objectCount && state.hasMoreObjectsThan(objectCount);
     }
 
     @Override
@@ -206,7 +206,12 @@ record TableRepository(
         EventFeed.Notifier notifier = events.startChange();
         PushOutcome outcome;
         try {
-            outcome = pushes.push(state, sourceState, request, pack, progress);
+            outcome = pushes.push(
+                    state.withWitnesses(request.commands().stream().map(RefCommand::name)),
+                    sourceState,
+                    request,
+                    pack,
+                    progress);
         } catch (UnknownOutcomeException e) {
             // If the push took effect, the client's retry finds nothing to send.
             notifier.onChange(state);

@@ -48,6 +48,8 @@ public enum Threshold {
     OVERLAY_REF_COUNT(32),
     /** A fork first merges a larger overlay of branches and tags, so that it and later forks share those instead of copying them. */
     COPIED_REF_COUNT(4),
+    /** With a larger overlay, a request first tries to prove an object reachable from a few refs. */
+    UNWITNESSED_OVERLAY_REF_COUNT(4),
     /** A merge of the overlay absorbs no layer of more rows. Those are merged beside it. */
     SMALL_LAYER_ROW_COUNT(8192),
     /** A ref snapshot of more rows has reference counts, so that a deletion need not walk all refs. */

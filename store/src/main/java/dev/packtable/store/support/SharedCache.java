@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,21 @@ public final class SharedCache {
 
     public <V> void put(Key<V> key, V value) {
         values.put(key, value);
+    }
+
+    /** Keeps the cached value if its version is at least that of {@code value}. */
+    public <V> void putIfNewer(Key<V> key, V value, ToLongFunction<V> version) {
+        values.asMap()
+                .merge(
+                        key,
+                        value,
+                        (cached, _) -> version.applyAsLong(castValue(key, cached)) < version.applyAsLong(value)
+                                ? value
+                                : cached);
+    }
+
+    public void remove(Key<?> key) {
+        values.invalidate(key);
     }
 
     public void clear() {

@@ -252,10 +252,11 @@ class DroppedHistoryTest {
         ChunkWriter writer = services.createChunkWriter(state.getLoader().getSnapshot());
         counts.writeTo(snapshot, writer);
         writer.flush();
-        assertThat(state.startWrite()
-                        .add(state.replaceRecord(state.getRecord().toBuilder()
-                                .setSharedRefs(snapshot)
-                                .build()))
+        assertThat(state.replaceRecord(
+                                state.startWrite(),
+                                state.getRecord().toBuilder()
+                                        .setSharedRefs(snapshot)
+                                        .build())
                         .tryCommit())
                 .isTrue();
     }

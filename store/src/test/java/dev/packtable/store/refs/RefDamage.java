@@ -27,10 +27,11 @@ public final class RefDamage {
         RefSnapshot.Builder snapshot = RefSnapshot.newBuilder()
                 .addLayers(services.writeValue(loader.getSnapshot(), layer.getBytes()))
                 .setReachable(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(reachable)));
-        assertThat(state.startWrite()
-                        .add(state.replaceRecord(state.getRecord().toBuilder()
-                                .setSharedRefs(snapshot)
-                                .build()))
+        assertThat(state.replaceRecord(
+                                state.startWrite(),
+                                state.getRecord().toBuilder()
+                                        .setSharedRefs(snapshot)
+                                        .build())
                         .add(Mutation.deleteRange(
                                 PoolCell.REF.getRange(state.getId().member())))
                         .tryCommit())

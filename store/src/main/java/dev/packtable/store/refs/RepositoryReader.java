@@ -1,0 +1,71 @@
+package dev.packtable.store.refs;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PushPause;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.RangeQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads the states of a pool's members, and caches the {@link RepositoryCells} of the busy ones. Thread-safe. */
+record RepositoryReader(StoreServices services, PoolId pool) {
+    /** Reads those of {@code members} that exist, at one instant. */
+    List<RepositoryState> readAll(List<Long> members) {
+        Map<Long, RepositoryCells> known = new HashMap<>();
+        for (long member : members) {
+            RepositoryCells cells = getCache().getIfPresent(createKey(member));
+            if (cells != null) {
+                known.put(member, cells);
+            }
+        }
+        return readChanges(members, known);
+    }
+
+    private List<RepositoryState> readChanges(List<Long> members, Map<Long, RepositoryCells> known) {
+        List<RangeQuery> queries = new ArrayList<>();
+        members.forEach(member -> queries.addAll(RepositoryCells.createQueries(member, known.get(member))));
+        queries.add(PushPause.createPoolQuery());
+        PoolRead read =
+                services.readPool(pool, queries.toArray(RangeQuery[]::new)).orElse(null);
+        if (read == null) {
+            return List.of();
+        }
+        List<RepositoryState> states = new ArrayList<>();
+        for (long member : members) {
+            RepositoryCells earlier = known.get(member);
+            Optional<RepositoryCells> current = earlier == null
+                    ? RepositoryCells.parse(read.cells(), member)
+                    : earlier.advance(read.cells(), member);
+            if (earlier != null && current.filter(RepositoryCells::isBusy).isEmpty()) {
+                getCache().remove(createKey(member));
+            }
+            if (earlier != null && current.isEmpty()) {
+                services.runtime().recordPath(RarePath.CACHED_REPOSITORY_CELLS_DISCARDED);
+                return readChanges(members, Map.of());
+            }
+            current.ifPresent(cells -> {
+                if (cells.isBusy()) {
+                    getCache().putIfNewer(createKey(member), cells, RepositoryCells::readVersion);
+                }
+                states.add(new RepositoryState(
+                        services, read.loader(), cells, PushPause.isActive(services.runtime(), read.cells(), member)));
+            });
+        }
+        return states;
+    }
+
+    private SharedCache getCache() {
+        return services.caches().derived();
+    }
+
+    private RepositoryCells.Key createKey(long member) {
+        return new RepositoryCells.Key(new MemberId(pool, member));
+    }
+}
