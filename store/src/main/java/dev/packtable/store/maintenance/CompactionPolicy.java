@@ -4,8 +4,8 @@ import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
-import dev.packtable.store.support.Search;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Chooses segments to merge. A segment is merged once the newer ones together are 5 times its size, so a byte is
@@ -33,14 +33,23 @@ final class CompactionPolicy {
 
     private CompactionPolicy() {}
 
-    /** Returns those of a pool's {@code segments} above {@code claimedRank} that are due for a merge. They are consecutive. */
+    /** Returns the most consecutive ones of a pool's {@code segments} that are due for a merge, and for which {@code isFree} holds. */
     static List<SegmentEntry> selectDue(
-            StoreRuntime runtime, List<SegmentEntry> segments, long claimedRank, int maxObjectCount) {
-        List<SegmentEntry> mergeable = selectLargestMergeable(
-                segments.subList(
-                        Search.findFirst(segments.size(), i -> segments.get(i).getMinRank() > claimedRank),
-                        segments.size()),
-                maxObjectCount);
+            StoreRuntime runtime, List<SegmentEntry> segments, Predicate<SegmentEntry> isFree, int maxObjectCount) {
+        List<SegmentEntry> longest = List.of();
+        for (int start = 0, end = 0; end <= segments.size(); end++) {
+            if (end == segments.size() || !isFree.test(segments.get(end))) {
+                List<SegmentEntry> due = selectDueSuffix(
+                        runtime, selectLargestMergeable(segments.subList(start, end), maxObjectCount), segments);
+                longest = due.size() > longest.size() ? due : longest;
+                start = end + 1;
+            }
+        }
+        return longest;
+    }
+
+    private static List<SegmentEntry> selectDueSuffix(
+            StoreRuntime runtime, List<SegmentEntry> mergeable, List<SegmentEntry> segments) {
         int start =
                 Math.min(findSizeTieredStart(runtime, mergeable), findUnsearchedStart(runtime, mergeable, segments));
         return start < mergeable.size() && mergeable.size() == segments.size() && isFullMergeDue(runtime, segments)

@@ -1,6 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.maintenance.Compactor.Mode;
@@ -10,11 +9,9 @@ import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
-import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.Segment;
 import dev.packtable.table.Condition;
-import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -31,38 +28,13 @@ public record PoolMaintenance(StoreServices services, StoreRuntime runtime, Pool
 
     boolean isCompactionDue(ObjectLoader loader) {
         return !CompactionPolicy.selectDue(
-                        runtime,
-                        loader.getManifest().getSegments(),
-                        /* claimedRank= */ 0,
-                        compactor.getMaxObjectCount())
+                        runtime, loader.getManifest().getSegments(), _ -> true, compactor.getMaxObjectCount())
                 .isEmpty();
     }
 
-    /**
-     * Runs the compactions that are due, and ends with the first major one. If the major lease is taken, that one runs
-     * without a delta search, during which new segments would accumulate and throttle pushes.
-     *
-     * @param beforeMajor should let another thread run the minor compactions that become due during the major one
-     */
+    /** See {@link DueCompactions#compactWhileDue}. */
     void compactWhileDue(Runnable beforeMajor) {
-        if (selectUnclaimedInputs(readWithMajorLease()).isEmpty()) {
-            return;
-        }
-        Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
-            try (lease) {
-                ObjectLoader loader;
-                List<SegmentEntry> inputs;
-                boolean isMajor;
-                do {
-                    PoolRead read = readWithMajorLease();
-                    loader = read.loader();
-                    inputs = selectUnclaimedInputs(read);
-                    isMajor = CompactionPolicy.isMajor(
-                            runtime, inputs, loader.getManifest().getSegments());
-                } while (!(isMajor && tryRunMajor(lease, beforeMajor))
-                        && compactReadable(loader, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT));
-            }
-        });
+        new DueCompactions(services, runtime, poolId, compactor).compactWhileDue(beforeMajor);
     }
 
     /**
@@ -135,49 +107,6 @@ public record PoolMaintenance(StoreServices services, StoreRuntime runtime, Pool
         });
     }
 
-    private List<SegmentEntry> selectUnclaimedInputs(PoolRead read) {
-        long claimedRank = Lease.findActive(runtime, Lease.Kind.MAJOR.selectCells(read.cells()))
-                .map(LeaseRecord::getMaxRank)
-                .orElse(0L);
-        return CompactionPolicy.selectDue(
-                runtime, read.loader().getManifest().getSegments(), claimedRank, compactor.getMaxObjectCount());
-    }
-
-    /**
-     * Exchanges {@code minorLease} for the major one, so that no running minor compaction replaces an input and wastes the
-     * work. It uses this thread, since a task that waited for another one with the lease would block GC on request.
-     */
-    private boolean tryRunMajor(Lease minorLease, Runnable beforeMajor) {
-        Optional<Lease> majorLease = Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR);
-        majorLease.ifPresent(lease -> {
-            try (lease) {
-                minorLease.close();
-                beforeMajor.run();
-                ObjectLoader loader = readPool();
-                compactReadable(
-                        loader,
-                        CompactionPolicy.selectDue(
-                                runtime,
-                                lease.listClaimedSegments(loader),
-                                /* claimedRank= */ 0,
-                                compactor.getMaxObjectCount()),
-                        Mode.DEFAULT);
-            }
-        });
-        return majorLease.isPresent();
-    }
-
-    /** Returns whether all {@code inputs} were compacted. If one has lost or invalid data, the newer ones are merged. */
-    private boolean compactReadable(ObjectLoader loader, List<SegmentEntry> inputs, Mode mode) {
-        try {
-            return inputs.size() > 1 && compactor.compact(loader, inputs, mode, ProgressListener.NONE);
-        } catch (DataLossException | IllegalStateException | InvalidRequestException e) {
-            LOG.error("cannot compact {} segments of pool {}; run verify: {}", inputs.size(), poolId, e.getMessage());
-            compactReadable(loader, inputs.subList(inputs.size() / 2, inputs.size()), mode);
-            return false;
-        }
-    }
-
     private boolean compactClaimed(Lease lease, ProgressListener progress) {
         ObjectLoader loader = readPool();
         List<SegmentEntry> inputs = CompactionPolicy.selectLargestMergeable(
@@ -219,10 +148,6 @@ public record PoolMaintenance(StoreServices services, StoreRuntime runtime, Pool
     }
 
     private ObjectLoader readPool() {
-        return readWithMajorLease().loader();
-    }
-
-    private PoolRead readWithMajorLease() {
-        return services.readPoolOrThrow(poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+        return services.readPoolOrThrow(poolId).loader();
     }
 }

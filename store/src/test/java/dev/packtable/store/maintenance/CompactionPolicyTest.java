@@ -10,6 +10,7 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,10 +44,11 @@ class CompactionPolicyTest {
             segments.add(createSegment(2 + i, pushBytes, 1, false));
         }
 
-        assertThat(CompactionPolicy.selectDue(StoreFixture.RUNTIME, segments, 0, Integer.MAX_VALUE))
+        assertThat(CompactionPolicy.selectDue(StoreFixture.RUNTIME, segments, _ -> true, Integer.MAX_VALUE))
                 .as(description)
                 .isEqualTo(segments.subList(segments.size() - expectedCount, segments.size()));
-        assertThat(CompactionPolicy.selectDue(StoreFixture.RUNTIME, segments, /* claimedRank= */ 1, Integer.MAX_VALUE))
+        assertThat(CompactionPolicy.selectDue(
+                        StoreFixture.RUNTIME, segments, segment -> segment.getMinRank() > 1, Integer.MAX_VALUE))
                 .doesNotContain(segments.getFirst());
     }
 
@@ -66,6 +68,24 @@ class CompactionPolicyTest {
         assertThat(CompactionPolicy.isMajor(StoreFixture.RUNTIME, List.of(input), segments))
                 .as(description)
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void selectsTheLongestRunBesideRunningCompactions() {
+        List<SegmentEntry> segments = new ArrayList<>(List.of(createSegment(1, 100_000_000, 600_000, true)));
+        for (int rank = 2; rank <= 120; rank++) {
+            segments.add(createSegment(rank, 1000, 1, false));
+        }
+
+        assertThat(CompactionPolicy.selectDue(
+                        StoreFixture.RUNTIME,
+                        segments,
+                        segment -> segment.getMinRank() <= 50 || segment.getMinRank() > 80,
+                        Integer.MAX_VALUE))
+                .isEqualTo(segments.subList(1, 50));
+        assertThat(CompactionPolicy.selectDue(
+                        StoreFixture.RUNTIME, segments, segment -> segment.getMinRank() > 80, Integer.MAX_VALUE))
+                .isEqualTo(segments.subList(80, 120));
     }
 
     private static SegmentEntry createSegment(int rank, long bytes, int objectCount, boolean isCompacted) {
