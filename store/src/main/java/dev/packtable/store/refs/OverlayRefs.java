@@ -6,7 +6,6 @@ import dev.packtable.store.support.Search;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The parsed overlay cells of a repository, sorted by name. Immutable. */
@@ -73,11 +72,6 @@ final class OverlayRefs {
     RefEntry find(String name) {
         int index = findIndex(name);
         return hasName(index, name) ? entries.get(index).ref() : null;
-    }
-
-    /** Returns whether {@code isMatch} holds for an entry that is no deletion. */
-    boolean hasRef(Predicate<RefEntry> isMatch) {
-        return entries.stream().map(Entry::ref).anyMatch(ref -> !ref.isDeletion() && isMatch.test(ref));
     }
 
     int getSize() {

@@ -48,6 +48,10 @@ public final class RefSet {
         return new RefSet(overlay, stored, stored.subList(0, sharedCount), stored.subList(sharedCount, stored.size()));
     }
 
+    RefSet withOverlay(OverlayRefs otherOverlay) {
+        return new RefSet(otherOverlay, layers, sharedLayers, privateLayers);
+    }
+
     /** Returns the stored form of a layer. */
     public static ByteString encodeLayer(Stream<RefEntry> sortedEntries) {
         return RefLayer.create(sortedEntries.iterator()).getBytes();

@@ -62,6 +62,17 @@ final class ReferenceCounter {
         return new ReferenceCounter(graph, counts, -1, retained).tryApply(targets, maxNodeCount);
     }
 
+    /** Returns false, and leaves {@code counts} invalid, if over {@code maxNodeCount} nodes become reachable, or unreachable. */
+    static boolean tryReplaceRefs(
+            Graph graph,
+            ReferenceCounts counts,
+            List<NumberedObject> oldTargets,
+            List<NumberedObject> newTargets,
+            long maxNodeCount) {
+        return new ReferenceCounter(graph, counts, 1, new RoaringBitmap()).tryApply(newTargets.stream(), maxNodeCount)
+                && tryRemoveRefs(graph, counts, oldTargets.stream(), new RoaringBitmap(), maxNodeCount);
+    }
+
     private boolean tryApply(Stream<NumberedObject> targets, long maxNodeCount) {
         Map<NumberedObject, Integer> deltasByTree = new HashMap<>();
         targets.forEach(target -> {

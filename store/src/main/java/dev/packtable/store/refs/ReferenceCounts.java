@@ -15,6 +15,7 @@ import dev.packtable.store.support.SharedCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -60,6 +61,21 @@ final class ReferenceCounts {
     static List<Runnable> listReachableReads(ObjectLoader loader, RefSnapshot snapshot) {
         return List.of(
                 () -> loader.readBitmap(snapshot.getReachable()), () -> readBitmaps(loader, snapshot.getFlippedBits()));
+    }
+
+    /** Returns a modifiable copy, which shares the base. */
+    ReferenceCounts copy() {
+        return new ReferenceCounts(origin, base, flips);
+    }
+
+    int getHeapBytes() {
+        return Stream.concat(base.stream(), flips.stream())
+                .mapToInt(BitmapCacheKey::getHeapBytes)
+                .sum();
+    }
+
+    boolean isReachable(int number) {
+        return isSet(0, number);
     }
 
     int getCount(int number) {

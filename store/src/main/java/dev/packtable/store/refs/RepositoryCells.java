@@ -73,6 +73,10 @@ record RepositoryCells(
         return mark != null && mark.isOverlapping();
     }
 
+    int getHeapBytes() {
+        return HEAP_BYTES_PER_RECORD_BYTE * recordCell.value().size() + overlay.getHeapBytes();
+    }
+
     private static Optional<MergeMark> findMark(PoolCells read, long member) {
         return MergeMark.findLatest(read.list(PoolCell.MERGE_MARK, member));
     }
@@ -80,7 +84,7 @@ record RepositoryCells(
     record Key(MemberId id) implements SharedCache.Key<RepositoryCells> {
         @Override
         public int getSizeBytes(RepositoryCells cells) {
-            return HEAP_BYTES_PER_RECORD_BYTE * cells.recordCell.value().size() + cells.overlay.getHeapBytes();
+            return cells.getHeapBytes();
         }
     }
 }

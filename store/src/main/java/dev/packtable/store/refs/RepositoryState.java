@@ -27,7 +27,6 @@ import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
 import dev.packtable.store.runtime.Parallel;
-import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
@@ -70,7 +69,7 @@ public final class RepositoryState {
     private final boolean isPushPaused;
     private final List<String> witnessNames;
     private volatile @Nullable RefSet refs;
-    private volatile @Nullable List<WitnessRefs> witnesses;
+    private volatile @Nullable Reachability reachability;
     private volatile @Nullable RoaringBitmap reachable;
 
     /** Creates a state with the record in {@code cell}, and no overlay. */
@@ -438,59 +437,41 @@ public final class RepositoryState {
     }
 
     public boolean isReachable(int number) {
-        return isReachedByWitness(number)
-                || (!getWitnesses().isEmpty()
-                        && cells.overlay().hasRef(ref -> ref.record().getNumber() == number))
-                || getReachable().contains(number);
+        return getReachability().contains(number);
     }
 
     /** Like {@link #isReachable}, but can miss objects that the request probably does not need. */
     public boolean isProbablyNeeded(int number) {
-        return getWitnesses().isEmpty() ? isReachable(number) : isReachedByWitness(number);
+        return getReachability().isProbablyNeeded(number);
     }
 
     public boolean hasMoreObjectsThan(int objectCount) {
-        return getWitnesses().stream().anyMatch(refs -> refs.getClosure().cardinalityExceeds(objectCount))
-                || getReachable().cardinalityExceeds(objectCount);
+        return getReachability().hasMoreObjectsThan(objectCount);
     }
 
-    private boolean isReachedByWitness(int number) {
-        List<WitnessRefs> candidates = getWitnesses();
-        if (candidates.isEmpty()
-                || !(candidates.stream().anyMatch(refs -> refs.isTip(number))
-                        || candidates.stream()
-                                .anyMatch(refs -> refs.getClosure().contains(number)))) {
-            return false;
-        }
-        services.runtime().recordPath(RarePath.REACHABILITY_PROVED_BY_WITNESS);
-        return true;
-    }
-
-    /** Returns none if {@link #getReachable} is cached, or if later requests will probably share it. */
-    private List<WitnessRefs> getWitnesses() {
-        List<WitnessRefs> result = witnesses;
+    private Reachability getReachability() {
+        Reachability result = reachability;
         if (result == null) {
             SharedCache cache = services.caches().derived();
             boolean isMoving = isBusy() || (hasLargeOverlay() && cache.contains(new LargeOverlayKey(id)));
-            result = isMoving && reachable == null && !cache.contains(new ReachableKey(getVersion()))
-                    ? List.of(
-                            findWitnesses(List.of(getSettings().getHeadTarget()), /* isCached= */ true),
-                            findWitnesses(witnessNames, /* isCached= */ false))
-                    : List.of();
-            witnesses = result;
+            result = new Reachability(
+                    services,
+                    this,
+                    witnessNames,
+                    /* avoidsBitmap= */ isMoving
+                            && reachable == null
+                            && !cache.contains(new ReachableKey(getVersion())));
+            reachability = result;
         }
         return result;
     }
 
-    private WitnessRefs findWitnesses(List<String> names, boolean isCached) {
-        return new WitnessRefs(
-                loader,
-                names.stream().flatMap(name -> getRefs().find(name).stream()).toList(),
-                isCached);
-    }
-
     private boolean hasLargeOverlay() {
         return services.runtime().exceeds(Threshold.UNWITNESSED_OVERLAY_REF_COUNT, getOverlaySize());
+    }
+
+    RepositoryCells getCells() {
+        return cells;
     }
 
     public RemovedObjects getRemovedObjects() {

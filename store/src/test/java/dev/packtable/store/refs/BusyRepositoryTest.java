@@ -5,6 +5,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.StoreFixture;
@@ -15,8 +16,13 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.table.RangeQuery;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,18 +36,25 @@ class BusyRepositoryTest {
     private StoreServices services;
     private MemberId id;
     private ObjectId base;
+    private int seriesCount;
 
     @BeforeEach
-    void startSeriesOfMerges(@TempDir Path directory) throws IOException {
+    void createRepository(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
         services = fixture.createServices();
         id = fixture.getMemberId(UPSTREAM);
         base = fixture.history.createCommit(Map.of("a", "a"));
         fixture.push(UPSTREAM, MAIN, base);
+        fixture.push(UPSTREAM, TOPIC, base);
+        startSeries();
+    }
+
+    private void startSeries() throws IOException {
+        fixture.push(UPSTREAM, "refs/heads/before" + ++seriesCount, base);
         StagedRefs first = StagedRefs.writeOverlay(services, readState());
         assertThat(first.addWithFirstMark(first.base().startWrite()).tryCommit())
                 .isTrue();
-        fixture.push(UPSTREAM, TOPIC, base);
+        fixture.push(UPSTREAM, "refs/heads/after" + seriesCount, base);
         mergeOverlapping();
         assertThat(readState().isBusy()).isTrue();
     }
@@ -142,6 +155,41 @@ class BusyRepositoryTest {
 
         assertThat(readState().findReachable(List.of(base, dropped, inner, outer)))
                 .containsOnlyKeys(base, inner, outer);
+    }
+
+    @Test
+    void countsFollowEachChangeOfTheOverlay() throws IOException {
+        List<RefCommand> tags = IntStream.range(0, 2000)
+                .mapToObj(i -> new RefCommand("refs/tags/" + i, ObjectId.zeroId(), base))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), tags, null))
+                .containsOnly(UPDATED);
+        startSeries();
+        assertThat(readState().hasReferenceCounts()).isTrue();
+        Random random = new Random(1);
+        List<ObjectId> commits = new ArrayList<>(List.of(base));
+        RepositoryState previous = readState();
+        Set<ObjectId> previousExpected = Set.of(base);
+
+        for (int step = 0; step < 60; step++) {
+            String name = "refs/heads/task" + random.nextInt(5);
+            if (random.nextInt(4) == 0 && readState().getRefs().find(name).isPresent()) {
+                fixture.push(UPSTREAM, name, ObjectId.zeroId());
+            } else {
+                commits.add(fixture.history.createRandomCommit(random, commits.get(random.nextInt(commits.size()))));
+                fixture.push(UPSTREAM, name, commits.getLast());
+            }
+            if (step % 20 == 19) {
+                mergeOverlapping();
+            }
+            Set<ObjectId> expected = new HashSet<>(commits);
+            expected.retainAll(fixture.history.listReachable(StoreFixture.listTips(fixture.store.open(UPSTREAM))));
+
+            assertThat(readState().findReachable(commits).keySet()).isEqualTo(expected);
+            assertThat(previous.findReachable(commits).keySet()).isEqualTo(previousExpected);
+            previous = readState();
+            previousExpected = expected;
+        }
     }
 
     @Test
