@@ -3,6 +3,7 @@ package dev.packtable.store.layout;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.format.Randomness;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 
@@ -14,6 +15,9 @@ import java.nio.ByteBuffer;
 record PayloadCheck(SpooledPack pack, ContentReader reader, ScratchSpace scratch) {
     static final int MAX_UNCHECKED_BYTES = 128;
     static final int MAX_UNSAMPLED_BYTES = 16 << 10;
+
+    /** What zlib adds to data that it cannot compress. */
+    private static final int STORED_BLOCK_OVERHEAD_BYTES = 16;
 
     private static final int SLICE_COUNT = 4;
     private static final int MIN_SLICE_BYTES = 1 << 10;
@@ -40,9 +44,14 @@ record PayloadCheck(SpooledPack pack, ContentReader reader, ScratchSpace scratch
     boolean mayShrink(int entry) {
         Payload payload = pack.getEntry(entry).payload();
         int storedBytes = payload.deflated().remaining();
-        return storedBytes <= MAX_UNSAMPLED_BYTES
-                || isOversizedDelta(pack, entry)
-                || isFarSmaller(estimateDeflatedBytes(reader.read(entry)), storedBytes)
+        if (isOversizedDelta(pack, entry)) {
+            return true;
+        }
+        if (storedBytes <= MAX_UNSAMPLED_BYTES) {
+            return storedBytes > payload.inflatedSize() + STORED_BLOCK_OVERHEAD_BYTES
+                    || !Randomness.isIncompressible(payload.inflate(scratch));
+        }
+        return isFarSmaller(estimateDeflatedBytes(reader.read(entry)), storedBytes)
                 || (pack.getBaseKey(entry) != DeltaSource.NO_BASE
                         && isFarSmaller(estimateDeflatedBytes(payload.inflate(scratch)), storedBytes));
     }
