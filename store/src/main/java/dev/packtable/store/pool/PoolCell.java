@@ -57,6 +57,9 @@ public final class PoolCell<T> {
     /** By reservation nonce: that name reservation is void. */
     public static final PoolCell<ByteString> NAME_FENCE = define('v', bytes -> bytes, bytes -> bytes, null);
 
+    /** By member: that fork may have read its parent's refs, so it must not be reported as absent. Since cluster version 4. */
+    public static final PoolCell<ByteString> PENDING_FORK = define('b', bytes -> bytes, bytes -> bytes, null);
+
     /** By member: its settings and ref snapshots. */
     public static final PoolCell<RepositoryRecord> REPOSITORY = defineRecord(
             'r',

@@ -117,8 +117,10 @@ final class NameRegistry {
         for (var current = readReservation(name);
                 current.isPresent() && !current.equals(previous);
                 current = readReservation(name)) {
-            Optional<RepositoryState> repository =
-                    findRepository(name, current.get().id());
+            MemberId id = current.get().id();
+            Optional<RepositoryState> repository = findRepository(name, id)
+                    .or(() ->
+                            new PendingForks(services).awaitCreation(id) ? findRepository(name, id) : Optional.empty());
             if (repository.isPresent()) {
                 cache.put(cacheKey, repository.get().getId());
                 return Optional.of(new ResolvedName(current.get(), repository.get()));

@@ -44,11 +44,13 @@ import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.store.support.SharedReads;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -63,6 +65,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -74,6 +77,9 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     private static final int MAX_SETTINGS_BYTES = 16 << 10;
 
+    /** After this many attempts with {@link PendingForks}, a fork pauses its parent's pushes. */
+    private static final int MAX_FORK_MARKER_COUNT = 5;
+
     private final Tables tables;
     private final StoreRuntime runtime;
     private final StoreServices services;
@@ -82,6 +88,8 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final PushProcessor pushes;
     private final TrailerCache trailers;
     private final NameRegistry names;
+    private final PendingForks pendingForks;
+    private final SharedReads sharedReads;
     private final IdRegistry ids;
     private final Maintenance maintenance;
     private final Recovery recovery;
@@ -107,6 +115,8 @@ public final class TableRepositoryStore implements RepositoryStore {
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
         names = new NameRegistry(services, tables, caches.derived(), runtime);
         pushes = new PushProcessor(services, runtime, memory, options.maxPackBytes(), names::refreshState);
+        pendingForks = new PendingForks(services);
+        sharedReads = new SharedReads(runtime);
         ids = new IdRegistry(services, tables.metadata(), names);
         events = new EventFeed(tables.metadata(), services, names::findState, runtime);
         maintenance = new Maintenance(
@@ -176,9 +186,11 @@ public final class TableRepositoryStore implements RepositoryStore {
             @Nullable String restoredId) {
         EventFeed.Notifier notifier = events.startChange();
         AtomicReference<NameRegistry.@Nullable Reservation> lastReservation = new AtomicReference<>();
+        AtomicInteger markerCount = new AtomicInteger();
         return PoolTransaction.call(runtime, "creating " + name, transaction -> {
             NameRegistry.Reservation reservation = lastReservation.get();
-            // A push conflicts with this write from the read of the parent on, so a retry does all else first.
+            // Without a marker, a push conflicts with this write from the read of the parent on, so a retry does all
+            // else first.
             // A concurrent fork may have drawn the same member ID.
             if (reservation != null
                     && (names.isFenced(reservation)
@@ -194,19 +206,43 @@ public final class TableRepositoryStore implements RepositoryStore {
 
             RepositorySettings settings = change.apply(new RepositorySettings(
                     name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
-            InheritedRefs refs = InheritedRefs.create(services, parent);
-            RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
+            // A restored ID could be looked up without the name, and so without the marker.
+            boolean usesMarker = (transaction.isRetry() || parent.isBusy())
+                    && restoredId == null
+                    && pendingForks.isEnabled()
+                    && markerCount.getAndIncrement() < MAX_FORK_MARKER_COUNT;
+            InheritedRefs refs = usesMarker ? null : InheritedRefs.create(services, parent);
+            RepositoryRecord record = applySettings(startRecord(restoredId), settings);
             if (reservation == null
                     || !reservation.id().pool().equals(parent.getId().pool())) {
                 reservation = names.reserve(settings.name(), parent.getId().createSibling(runtime));
             }
             lastReservation.set(reservation);
             MemberId id = reservation.id();
-            PoolWrite write = parent.startWrite()
-                    .require(reservation.requireUnfenced())
+            PoolWrite write;
+            if (refs == null) {
+                Condition hasMarker =
+                        pendingForks.putMarker(id, parent.getLoader().getSnapshot());
+                Inheritance inheritance =
+                        sharedReads.read(new InheritanceQuery(parent.getId()), () -> readInheritance(parentName));
+                if (!inheritance.hasSameParent(parent)) {
+                    return Optional.empty();
+                }
+                runtime.recordPath(RarePath.FORK_BESIDE_PUSHES);
+                parent = inheritance.parent();
+                refs = inheritance.refs();
+                write = parent.startWrite().require(hasMarker);
+            } else {
+                write = parent.startWrite()
+                        .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
+                        .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)));
+            }
+            if (markerCount.get() > 0) {
+                PendingForks.addMarkerDeletion(write, id);
+            }
+            record = record.toBuilder().setSharedRefs(refs.snapshot()).build();
+            write.require(reservation.requireUnfenced())
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
-                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
-                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
                     .excludeFromGc(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(write::add);
@@ -216,11 +252,27 @@ public final class TableRepositoryStore implements RepositoryStore {
                 write.put(
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
             }
-            return transaction.tryCommitPausingPushes(write, parent.getId())
+            return (usesMarker ? write.tryCommit() : transaction.tryCommitPausingPushes(write, parent.getId()))
                     ? Optional.of(openAfterWrite(id, settings.name(), id.toBytes(), notifier))
                     : Optional.empty();
         });
     }
+
+    /** Concurrent forks of a busy parent share this, and so the ref layer that it may store. */
+    private Inheritance readInheritance(RepositoryName parentName) {
+        RepositoryState parent = names.getState(parentName);
+        return new Inheritance(parent, InheritedRefs.create(services, parent));
+    }
+
+    private record Inheritance(RepositoryState parent, InheritedRefs refs) {
+        boolean hasSameParent(RepositoryState approved) {
+            return parent.getId().equals(approved.getId())
+                    && parent.hasNameSince(approved)
+                    && parent.getSettings().equals(approved.getSettings());
+        }
+    }
+
+    private record InheritanceQuery(MemberId parentId) implements SharedReads.Key<Inheritance> {}
 
     @Override
     public Repository updateSettings(

@@ -15,6 +15,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -209,7 +210,17 @@ final class Model {
         @Override
         public ReadResult read(ByteString partition, List<RangeQuery> queries) {
             readPartitions.add(partition);
-            return storage.read(partition, queries);
+            // The model has what is committed, so it does not wait for a pending fork.
+            ReadResult result = storage.read(partition, queries);
+            return SimulatedMetadataTable.parsePoolId(partition).isEmpty()
+                    ? result
+                    : new ReadResult(
+                            result.version(),
+                            result.cells().stream()
+                                    .map(cells -> cells.stream()
+                                            .filter(cell -> !cell.key().startsWith(PoolCell.PENDING_FORK.getKey()))
+                                            .toList())
+                                    .toList());
         }
 
         @Override

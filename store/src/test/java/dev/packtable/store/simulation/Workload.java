@@ -131,7 +131,8 @@ final class Workload {
         addGenerator(1, () -> createMaintenance(MaintenanceTask.COMPACT));
         addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
         addGenerator(2, this::createFetch);
-        addGenerator(1, this::createFork);
+        addGenerator(3, this::createFork);
+        addGenerator(2, this::createListing);
         addGenerator(1, this::createSettingsUpdate);
         addGenerator(1, this::createDeletion);
     }
