@@ -511,7 +511,7 @@ paths:
       operationId: read_events
       summary: Read the changes of all repositories. Needs admin permission on *. An expired cursor is 400.
       parameters:
-        - {name: cursor, in: query, description: Omit it to start at the oldest retained event., schema: {type: string}}
+        - {name: cursor, in: query, description: "Omit it to start at the oldest retained event. `now` gives no events, and a cursor for what follows.", schema: {type: string}}
         - {name: wait_seconds, in: query, description: More than 60 counts as 60., schema: {type: integer, default: 0}}
         - $ref: "#/components/parameters/PageSize"
       responses:
@@ -535,6 +535,33 @@ paths:
                         updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
                   next_cursor: {type: string}
                   has_more: {type: boolean, description: Whether changes from before this request may have further events.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/pool-changes:
+    get:
+      operationId: read_pool_changes
+      summary: Read which pools have changed, for a backup. Needs admin permission on * and cluster version 4. A cursor that has expired or predates a tablet recovery is 400.
+      parameters:
+        - {name: cursor, in: query, description: "`now` gives no changes, and a cursor for what follows.", schema: {type: string, default: now}}
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One change for each event after the cursor, and one for each of the two pools of a detach.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        pool_id: {type: string}
+                        repository_id: {type: string}
+                        moved: {type: boolean, description: Whether the change is a detach.}
+                  next_cursor: {type: string}
+                  has_more: {type: boolean, description: False only if no fault delays a change from before this request.}
         default: {$ref: "#/components/responses/Problem"}
 
   /api/v1/pools/{pool}/members:

@@ -7,4 +7,7 @@ import java.util.List;
  *
  * @param hasMore whether changes from before the read may have events after {@code nextCursor}
  */
-public record EventPage(List<Event> events, String nextCursor, boolean hasMore) {}
+public record EventPage(List<Event> events, String nextCursor, boolean hasMore) {
+    /** Asks for an empty page whose cursor follows the earlier changes, unless it {@code hasMore}. */
+    public static final String END_CURSOR = "now";
+}

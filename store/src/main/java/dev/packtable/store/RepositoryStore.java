@@ -3,6 +3,7 @@ package dev.packtable.store;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,7 @@ public interface RepositoryStore extends AutoCloseable {
      * Returns up to {@code limit} changes of any repositories, without waiting for new ones. Every change whose method has
      * returned appears, in order for each repository.
      *
-     * @param cursor from an earlier page, or empty to start at the oldest retained event
+     * @param cursor from an earlier page, empty to start at the oldest retained event, or {@link EventPage#END_CURSOR}
      * @throws InvalidRequestException if events after {@code cursor} are no longer retained
      */
     default EventPage readEvents(String cursor, int limit) {
@@ -94,6 +95,20 @@ public interface RepositoryStore extends AutoCloseable {
      * publication would expire that reader's cursor. It gets all other events.
      */
     EventPage readEvents(String cursor, int limit, boolean isPassive);
+
+    /**
+     * Returns a cheap test for whether a change since this call may have events. It also turns true after some seconds, since a
+     * front end can fail between a change and its signal.
+     */
+    BooleanSupplier watchEvents();
+
+    /**
+     * Reads the feed as a passive reader that needs only the pools.
+     *
+     * @param cursor from an earlier page of this method, or {@link EventPage#END_CURSOR}
+     * @throws InvalidRequestException before cluster version 4, or if {@code cursor} has expired or predates any tablet recovery
+     */
+    PoolChangePage readPoolChanges(String cursor, int limit);
 
     /** Returns a reader of a whole pool, which need not exist. Reads nothing. */
     PoolReader openPool(long poolId);

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
-@ValueSource(ints = {2, 3})
+@ValueSource(ints = {2, 3, 4})
 final class EventFeedTest {
     private static final String STAGING_NAME =
             "_import/00000000-0000-3000-8000-000000000000.00000000-0000-4000-8000-000000000000";
@@ -56,6 +56,24 @@ final class EventFeedTest {
         tip = fixture.history.createCommit(Map.of("file", "content"));
         fixture.push(UPSTREAM, MAIN, tip);
         assertThat(readNewEvents()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
+    }
+
+    @Test
+    void endCursorFollowsChangesThatNobodyHasRead() throws IOException {
+        for (int index = 0; index < 700; index++) {
+            fixture.store.fork(UPSTREAM, new RepositoryName("test/fork-" + index));
+        }
+        EventPage end;
+        do {
+            end = fixture.store.readEvents(EventPage.END_CURSOR, 100);
+            assertThat(end.events()).isEmpty();
+        } while (end.hasMore());
+        createTags(fixture.store, UPSTREAM, "later", 1);
+
+        assertThat(fixture.store.readEvents(end.nextCursor(), 100).events())
+                .extracting(Event::type)
+                .containsExactly(REF_UPDATE);
+        assertThat(readNewEvents()).as("the events of an earlier cursor").hasSize(701);
     }
 
     @Test

@@ -1,7 +1,9 @@
 package dev.packtable.table;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * Names the one partition of each metadata tablet that every write to the tablet can add cells to, with {@link
@@ -17,6 +19,13 @@ public final class Outbox {
     /** {@code tabletIndex} must be less than {@link MetadataTable#getTabletCount}. */
     public static ByteString getPartition(int tabletIndex) {
         return PREFIX.concat(ByteString.copyFromUtf8(Integer.toString(tabletIndex)));
+    }
+
+    /** Returns the outboxes of all tablets of {@code table}. */
+    public static List<ByteString> listPartitions(MetadataTable table) {
+        return IntStream.range(0, table.getTabletCount())
+                .mapToObj(Outbox::getPartition)
+                .toList();
     }
 
     /** Returns nothing if {@code partition} is no outbox. */

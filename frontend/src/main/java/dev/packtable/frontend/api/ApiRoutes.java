@@ -153,6 +153,11 @@ public final class ApiRoutes {
                         "/events?cursor&wait_seconds&page_size",
                         "read_events",
                         new EventEndpoint(store)::readEvents),
+                createRoute(
+                        GET,
+                        "/pool-changes?cursor&page_size",
+                        "read_pool_changes",
+                        new EventEndpoint(store)::readPoolChanges),
                 createRoute(GET, "/pools/{pool}/members?" + PAGING, "list_pool_members", pools::listMembers),
                 createRoute(
                         GET, "/pools/{pool}/members/{member}", "get_pool_member", makePreemptible(pools::getMember)),

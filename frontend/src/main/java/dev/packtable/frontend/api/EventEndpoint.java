@@ -6,13 +6,16 @@ import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.Event;
 import dev.packtable.store.EventPage;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.PoolChangePage;
 import dev.packtable.store.RepositoryStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the cluster's event feed, with a long poll. */
@@ -44,6 +47,15 @@ public final class EventEndpoint {
 
     record PageJson(List<EventJson> events, String nextCursor, boolean hasMore) {}
 
+    record PoolChangeJson(String poolId, String repositoryId, boolean moved) {
+        static PoolChangeJson from(PoolChangePage.Change change) {
+            return new PoolChangeJson(
+                    HexFormat.of().toHexDigits(change.poolId()), change.repositoryId(), change.isMove());
+        }
+    }
+
+    record PoolChangePageJson(List<PoolChangeJson> changes, String nextCursor, boolean hasMore) {}
+
     private final RepositoryStore store;
 
     EventEndpoint(RepositoryStore store) {
@@ -59,16 +71,30 @@ public final class EventEndpoint {
         long deadlineNanos =
                 System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(MAX_WAIT_SECONDS, Integer.parseInt(waitSeconds)));
         boolean isPassive = Boolean.parseBoolean(call.exchange().getHeader(PASSIVE_READER_HEADER));
-        EventPage page =
-                store.readEvents(call.exchange().getQueryParameter("cursor", ""), call.getPageSize(), isPassive);
-        while (page.events().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        String cursor = call.exchange().getQueryParameter("cursor", "");
+        EventPage page = store.readEvents(cursor, call.getPageSize(), isPassive);
+        BooleanSupplier hasChanged = () -> true;
+        while (page.events().isEmpty()
+                && !cursor.equals(EventPage.END_CURSOR)
+                && System.nanoTime() - deadlineNanos < 0) {
             call.permit().releaseSlot();
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             // This throws once the client has disconnected.
             call.permit().acquireSlot(Workload.SMALL);
-            page = store.readEvents(page.nextCursor(), call.getPageSize(), isPassive);
+            if (page.hasMore() || hasChanged.getAsBoolean()) {
+                hasChanged = store.watchEvents();
+                page = store.readEvents(page.nextCursor(), call.getPageSize(), isPassive);
+            }
         }
         call.sendJson(
                 new PageJson(page.events().stream().map(EventJson::from).toList(), page.nextCursor(), page.hasMore()));
+    }
+
+    void readPoolChanges(ApiCall call) throws IOException {
+        call.grant().requireClusterAdmin();
+        PoolChangePage page = store.readPoolChanges(
+                call.exchange().getQueryParameter("cursor", EventPage.END_CURSOR), call.getPageSize());
+        call.sendJson(new PoolChangePageJson(
+                page.changes().stream().map(PoolChangeJson::from).toList(), page.nextCursor(), page.hasMore()));
     }
 }

@@ -17,6 +17,7 @@ import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.MetadataTable;
 import java.time.Duration;
@@ -29,8 +30,11 @@ import org.slf4j.LoggerFactory;
 
 /** The events of one write, which take a repository's published progress toward its current state. Not thread-safe. */
 final class EventBatch {
+    /** The type of the two records of a detach, which are no {@link Event}s. Since cluster version 4. */
+    static final String MOVE_TYPE = "MOVE";
+
     private static final int MAX_EVENT_BYTES = 32 << 10;
-    private static final int MAX_BATCH_BYTES = MetadataTable.MAX_WRITE_BYTES / 2;
+    static final int MAX_BATCH_BYTES = MetadataTable.MAX_WRITE_BYTES / 2;
 
     /** Covers a record's chunks, its parsed updates and their object headers. */
     private static final long HEAP_BYTES_PER_STORED_BYTE = 4;
@@ -42,16 +46,20 @@ final class EventBatch {
 
     private final EventProgress.Builder progress;
     private final long epochMillis;
+    private final int maxBytes;
+    private final boolean recordsPools;
     private final List<EventRecord> events = new ArrayList<>();
     private final Deque<SettingsChangeRecord> pendingChanges = new ArrayDeque<>();
     private int sizeBytes;
     private @Nullable RepositoryState stateWithChanges;
 
-    EventBatch(StoreRuntime runtime, PoolMetadata metadata, EventProgress progress, long epochMillis) {
+    EventBatch(StoreRuntime runtime, PoolMetadata metadata, EventProgress progress, int maxBytes) {
         this.runtime = runtime;
         this.metadata = metadata;
         this.progress = progress.toBuilder();
-        this.epochMillis = epochMillis;
+        this.maxBytes = maxBytes;
+        epochMillis = runtime.getEpochMillis();
+        recordsPools = metadata.isEnabled(ClusterVersion.V4);
     }
 
     List<EventRecord> getEvents() {
@@ -64,13 +72,15 @@ final class EventBatch {
 
     /** Returns whether further events may be left for another batch. */
     boolean isFull() {
-        return sizeBytes >= MAX_BATCH_BYTES;
+        return sizeBytes >= maxBytes;
     }
 
     /** Returns whether this batch, and those that must follow it, have no other type of event. */
     boolean hasOnlyRefUpdates() {
         return pendingChanges.isEmpty()
-                && events.stream().allMatch(event -> event.getType().equals(Event.Type.REF_UPDATE.name()));
+                && events.stream()
+                        .allMatch(event -> event.getType().equals(Event.Type.REF_UPDATE.name())
+                                || event.getType().equals(MOVE_TYPE));
     }
 
     /** Adds the changes up to {@code state}. The ref log is read later, and its newer records may follow a rename. */
@@ -91,12 +101,18 @@ final class EventBatch {
                 .forEach(pendingChanges::add);
         boolean isFirstBatch = !progress.hasSource();
         ByteString publishedDigest = progress.getSettingsDigest();
+        MemberId publishedId = MemberId.parse(
+                isFirstBatch ? state.getCreatedAs() : progress.getSource().getMemberId());
         // A tablet recovery can undo a deletion.
-        progress.clearIsDeleted();
+        progress.clearIsDeleted().clearDeletedEpochMillis();
         advanceSettings(state);
         if (isFirstBatch && state.getRecord().getHasPublicIdSinceCreation()) {
             addEvent(startEvent(Event.Type.CREATE)
                     .setEpochMillis(MemberId.parse(state.getCreatedAs()).getEpochMillis()));
+        }
+        if (recordsPools && !publishedId.equals(state.getId())) {
+            addEvent(startRecord(MOVE_TYPE).setPoolId(publishedId.pool().value()));
+            addEvent(startRecord(MOVE_TYPE));
         }
         // A change of cluster version 2 has no record. The pushes before it were published before it took effect.
         if (!isFirstBatch && !publishedDigest.equals(progress.getSettingsDigest())) {
@@ -133,7 +149,9 @@ final class EventBatch {
 
     void addDeletion(EventMark mark) {
         if (!progress.getIsDeleted()) {
-            progress.setSource(mark.getSource()).setIsDeleted(true);
+            progress.setSource(mark.getSource())
+                    .setIsDeleted(true)
+                    .setDeletedEpochMillis(recordsPools ? epochMillis : 0);
             addEvent(startEvent(Event.Type.DELETE).setEpochMillis(mark.getEpochMillis()));
         }
     }
@@ -191,11 +209,20 @@ final class EventBatch {
     }
 
     private EventRecord.Builder startEvent(Event.Type type) {
-        return EventRecord.newBuilder()
-                .setType(type.name())
+        return startRecord(type.name());
+    }
+
+    private EventRecord.Builder startRecord(String type) {
+        EventRecord.Builder record = EventRecord.newBuilder()
+                .setType(type)
                 .setRepositoryId(progress.getSource().getRepositoryId())
                 .setName(progress.getSource().getName())
                 .setEpochMillis(epochMillis);
+        return recordsPools
+                ? record.setPoolId(MemberId.parse(progress.getSource().getMemberId())
+                        .pool()
+                        .value())
+                : record;
     }
 
     private void addEvent(EventRecord.Builder event) {

@@ -33,6 +33,12 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
     /** By digest of its value: a mark that a reader has started to publish. Later changes need a new mark. */
     static final ByteString CLAIM_PREFIX = ByteString.copyFromUtf8("c");
 
+    /** By the first member ID of a repository: its {@link EventProgress}. It outlives the repository, to fence slow publishers. */
+    static final ByteString PROGRESS_PREFIX = ByteString.copyFromUtf8("p");
+
+    /** Rewritten whenever a progress expires, which fences a publisher that had found none. Since cluster version 4. */
+    static final ByteString EXPIRY_KEY = ByteString.copyFromUtf8("x");
+
     private static final ByteString HEAD_KEY = ByteString.copyFromUtf8("h");
     private static final ByteString EVENT_PREFIX = ByteString.copyFromUtf8("e");
     private static final int FORMAT_VERSION = 1;
@@ -55,9 +61,8 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
         }
     }
 
-    /** The cell of this key holds an {@link EventProgress}. It outlives the repository, to fence slow publishers. */
     static ByteString getProgressKey(EventSource source) {
-        return ByteString.copyFromUtf8("p").concat(source.getCreatedAs());
+        return PROGRESS_PREFIX.concat(source.getCreatedAs());
     }
 
     ReadResult read(RangeQuery... queries) {
@@ -77,13 +82,24 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
                 getEventKey(position), KeyRange.ofPrefix(EVENT_PREFIX).end());
         ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), new RangeQuery(range, 0, limit));
         EventShardHead head = parseHead(read);
-        int tag = head.getNonce() + (int) MetadataTable.getGeneration(read.version());
+        int tag = computeTag(head, read);
         if (position < getStartPosition(head.getEndPosition())
                 || position > head.getEndPosition()
                 || (cursor != null && position > 0 && cursor.getTags(index) != tag)) {
             throw new InvalidRequestException("the cursor has expired, or is from before a restore or recovery");
         }
         return new Slice(position, tag, new ArrayDeque<>(read.cells().get(1)));
+    }
+
+    /** Returns an empty slice after the last event. */
+    Slice readEnd() {
+        ReadResult read = read(RangeQuery.ofKey(HEAD_KEY));
+        EventShardHead head = parseHead(read);
+        return new Slice(head.getEndPosition(), computeTag(head, read), new ArrayDeque<>());
+    }
+
+    private static int computeTag(EventShardHead head, ReadResult read) {
+        return head.getNonce() + (int) MetadataTable.getGeneration(read.version());
     }
 
     /** Returns the stored events in order. It skips those that are deleted meanwhile. */
@@ -102,11 +118,11 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
     }
 
     /**
-     * Appends {@code events} and applies {@code mutations} in one write. Returns false if {@code condition} fails.
+     * Appends {@code events} and applies {@code mutations} in one write. Returns false if one of {@code conditions} fails.
      *
      * @throws UnavailableException if {@code isPaced} and the events would leave the foremost reader too far behind
      */
-    boolean tryAppend(List<EventRecord> events, Condition condition, List<Mutation> mutations, boolean isPaced) {
+    boolean tryAppend(List<EventRecord> events, List<Condition> conditions, List<Mutation> mutations, boolean isPaced) {
         for (Backoff backoff = new Backoff(runtime, "appending events"); ; backoff.awaitRetry()) {
             ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), RangeQuery.ofKey(ReaderPosition.KEY));
             EventShardHead.Builder head = parseHead(read).toBuilder();
@@ -131,10 +147,14 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
             }
             Condition isSameHead = new Condition.VersionEquals(
                     HEAD_KEY, read.findFirst(0).map(VersionedCell::version).orElse(0L));
-            if (!(write(List.of(condition, isSameHead), all) instanceof WriteResult.Conflict(int conditionIndex))) {
+            if (!(write(
+                            Stream.concat(conditions.stream(), Stream.of(isSameHead))
+                                    .toList(),
+                            all)
+                    instanceof WriteResult.Conflict(int conditionIndex))) {
                 return true;
             }
-            if (conditionIndex == 0) {
+            if (conditionIndex < conditions.size()) {
                 return false;
             }
         }

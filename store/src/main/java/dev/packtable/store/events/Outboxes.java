@@ -1,12 +1,14 @@
 package dev.packtable.store.events;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.QueueCells;
 import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SweepSlice;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -25,7 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,12 +35,18 @@ import org.slf4j.LoggerFactory;
 final class Outboxes {
     static final int MAX_MARKS_PER_READ = 512;
 
+    /** The cells of the GC queue follow. */
+    private static final KeyRange MARKS = new KeyRange(ByteString.EMPTY, QueueCells.PREFIX);
+
     private static final Logger LOG = LoggerFactory.getLogger(Outboxes.class);
     /** Longer than the replacement of a Raft leader. */
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
     /** {@code removal} deletes the mark from {@code outbox}, unless a later change has replaced it. */
-    record StoredMark(EventMark mark, ByteString outbox, Mutation removal) {}
+    record StoredMark(EventMark mark, ByteString outbox, Mutation.Delete removal) {}
+
+    /** The first marks of each tablet that answered in time, the oldest first. {@code isTruncated} says that one may have more. */
+    record Poll(List<StoredMark> marks, boolean isTruncated, boolean hasSkippedTablet) {}
 
     private final MetadataTable table;
     private final StoreRuntime runtime;
@@ -49,18 +57,36 @@ final class Outboxes {
         this.runtime = runtime;
     }
 
-    /** Returns the marks of the tablets that answer in time, the oldest first. */
-    List<StoredMark> pollMarks() {
-        return pollOutboxes(new RangeQuery(KeyRange.ALL, 0, MAX_MARKS_PER_READ)).stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparingLong(stored -> stored.mark().getEpochMillis()))
-                .toList();
+    Poll pollMarks() {
+        List<List<StoredMark>> marksByTablet = pollOutboxes(new RangeQuery(MARKS, 0, MAX_MARKS_PER_READ));
+        return new Poll(
+                marksByTablet.stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparingLong(stored -> stored.mark().getEpochMillis()))
+                        .toList(),
+                marksByTablet.stream().anyMatch(marks -> marks.size() == MAX_MARKS_PER_READ),
+                marksByTablet.size() < table.getTabletCount());
+    }
+
+    /** Returns all marks of the outboxes of {@code slice}. Each page is read when it is consumed. */
+    Stream<List<StoredMark>> readPages(SweepSlice slice, int pageSize) {
+        return slice.selectFrom(Outbox.listPartitions(table)).stream()
+                .flatMap(outbox -> Stream.iterate(
+                        readMarks(outbox, new RangeQuery(MARKS, 0, pageSize)),
+                        page -> !page.isEmpty(),
+                        page -> readMarks(
+                                outbox,
+                                new RangeQuery(
+                                        MARKS.startAfter(
+                                                page.getLast().removal().range().start()),
+                                        0,
+                                        pageSize))));
     }
 
     /** Returns the marks of the deleted repositories that had {@code repositoryId}. Needs every tablet. */
     List<EventMark> readDeletions(String repositoryId) {
         RangeQuery query = createQuery(repositoryId);
-        return selectDeletions(Parallel.map(runtime, listOutboxes(), outbox -> readMarks(outbox, query)));
+        return selectDeletions(Parallel.map(runtime, Outbox.listPartitions(table), outbox -> readMarks(outbox, query)));
     }
 
     /** Like {@link #readDeletions}, but fails as soon as a poll would skip a tablet. */
@@ -80,7 +106,7 @@ final class Outboxes {
      */
     private List<List<StoredMark>> pollOutboxes(RangeQuery query) {
         Map<ByteString, CompletableFuture<Optional<List<StoredMark>>>> reads = new LinkedHashMap<>();
-        for (ByteString outbox : listOutboxes()) {
+        for (ByteString outbox : Outbox.listPartitions(table)) {
             if (!stalledOutboxes.contains(outbox)) {
                 reads.put(outbox, Tasks.startIo(runtime, () -> readMarksIfAvailable(outbox, query)));
             }
@@ -99,7 +125,8 @@ final class Outboxes {
     }
 
     private static RangeQuery createQuery(String repositoryId) {
-        return RangeQuery.ofRange(KeyRange.ofPrefix(EventMarks.getKeyPrefix(repositoryId)));
+        KeyRange range = KeyRange.ofPrefix(EventMarks.getKeyPrefix(repositoryId));
+        return RangeQuery.ofRange(range.end().isEmpty() ? new KeyRange(range.start(), MARKS.end()) : range);
     }
 
     private static List<EventMark> selectDeletions(List<List<StoredMark>> marksByTablet) {
@@ -147,12 +174,6 @@ final class Outboxes {
                         Codecs.parseRecord(EventMark.parser(), cell.value()),
                         outbox,
                         new Mutation.Delete(KeyRange.ofKey(cell.key()), cell.version())))
-                .toList();
-    }
-
-    private List<ByteString> listOutboxes() {
-        return IntStream.range(0, table.getTabletCount())
-                .mapToObj(Outbox::getPartition)
                 .toList();
     }
 }

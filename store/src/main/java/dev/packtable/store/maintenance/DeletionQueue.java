@@ -35,13 +35,16 @@ final class DeletionQueue {
         PoolId poolId = snapshot.id();
         long version = snapshot.manifest().getVersion();
         if (!keys.isEmpty() && capacity.tryAcquire(keys.size())) {
-            tasks.schedule("delete chunks", keys.getFirst(), gracePeriod, () -> {
+            boolean isScheduled = tasks.schedule("delete chunks", keys.getFirst(), gracePeriod, () -> {
                 capacity.release(keys.size());
                 long fence = chunks.getDeletionFence();
                 if (!metadata.wasRecoveredSince(poolId, version)) {
                     chunks.delete(keys, fence);
                 }
             });
+            if (!isScheduled) {
+                capacity.release(keys.size());
+            }
         }
     }
 }

@@ -16,10 +16,13 @@ import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.SweepSlice;
+import dev.packtable.table.ClusterVersion;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
-import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +32,6 @@ import java.util.function.Consumer;
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
 public final class Maintenance {
 
-    private static final int SWEEP_CHECKS_PER_INTERVAL = 10;
     private static final int MEAN_PUSHES_PER_LOG_PAGE = 16;
 
     private static final int MAX_SEGMENT_COUNT = 8192;
@@ -39,20 +41,17 @@ public final class Maintenance {
     /** Limits how often a front end asks for a lease that another one holds. */
     private static final Duration COMPACTION_DELAY = Duration.ofMillis(250);
 
-    private final Tables tables;
     private final StoreServices services;
     private final StoreRuntime runtime;
     private final StoreOptions options;
     private final Consumer<PoolId> interruptedWorkResolver;
-    private final Runnable nameHistoryExpirer;
 
     private final BackgroundTasks tasks;
     private final OverlayMerger overlayMerger;
     private final Compactor compactor;
-    private final Counter completedSweeps;
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
-    /** The sweep passes each pool to {@code interruptedWorkResolver}, for the work that other packages do on it. */
+    /** For the work of other packages, the sweep passes pools to {@code interruptedWorkResolver} and slices to {@code expirers}. */
     public Maintenance(
             Tables tables,
             StoreServices services,
@@ -60,24 +59,30 @@ public final class Maintenance {
             StoreOptions options,
             MemoryBudget memory,
             Consumer<PoolId> interruptedWorkResolver,
-            Runnable nameHistoryExpirer) {
-        this.tables = tables;
+            List<Consumer<SweepSlice>> expirers) {
         this.runtime = runtime;
         this.options = options;
         this.services = services;
-        this.nameHistoryExpirer = nameHistoryExpirer;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
         overlayMerger = new OverlayMerger(services, tasks, options.isMaintenanceAutomatic());
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
-        completedSweeps = runtime.getMetrics().counter("packtable.maintenance.sweeps");
         compactor = new Compactor(
                 services,
                 memory,
                 new DeletionQueue(
                         services.metadata(), tables.chunks(), options.gracePeriod(), tasks, runtime.getHeapBytes()));
         if (options.isMaintenanceAutomatic()) {
-            tasks.scheduleRecurring("sweep", getSweepCheckInterval(), this::sweepIfDue);
+            SweepScheduler sweeps = new SweepScheduler(
+                    tables, services, options, tasks, rows -> createScan(tables.chunks(), rows), expirers);
+            tasks.scheduleRecurring("sweep", sweeps.getCheckInterval(), sweeps::sweepDueSlices);
+            GcQueue queue = new GcQueue(
+                    tables.metadata(),
+                    runtime,
+                    tasks,
+                    options.gracePeriod(),
+                    pool -> createPoolMaintenance(pool).collectIfDue());
+            tasks.scheduleRecurring("poll the GC queue", queue.getPollInterval(), queue::pollTablets);
         }
     }
 
@@ -119,9 +124,11 @@ public final class Maintenance {
         return overlayMerger.mergeBeforeFork(parent);
     }
 
-    /** Schedules one GC for all the deletions of a grace period. */
+    /** Schedules one GC for all the deletions of a grace period. From cluster version 4, their writes fill the {@link GcQueue}. */
     public void scheduleGarbageCollection(PoolId pool) {
-        scheduleAutomatic("gc", pool, options.gracePeriod(), () -> collectIfDue(pool));
+        if (!services.metadata().isEnabled(ClusterVersion.V4)) {
+            scheduleAutomatic("gc", pool, options.gracePeriod(), () -> collectIfDue(pool));
+        }
     }
 
     /** Runs the GC and compaction among {@code requested}, after any running maintenance of the pool. */
@@ -188,44 +195,21 @@ public final class Maintenance {
         }
     }
 
-    private void sweepIfDue() {
-        Sweeper sweeper = new Sweeper(tables, services, runtime);
-        if (sweeper.tryClaimPass(options.sweepInterval())) {
-            runSweepStep(() -> startSweep(sweeper), SWEEP_CHECKS_PER_INTERVAL);
-            runSweepStep(nameHistoryExpirer, SWEEP_CHECKS_PER_INTERVAL);
-        }
+    private ChunkScan createScan(ContentTable chunks, KeyRange rows) {
+        return new ChunkScan(
+                chunks,
+                services,
+                rows,
+                loader -> createPoolMaintenance(loader.getPoolId()).isCompactionDue(loader),
+                pool -> tasks.runNow("catch up", pool, () -> catchUp(pool)));
     }
 
-    private void startSweep(Sweeper sweeper) {
-        Set<PoolId> pools = sweeper.findGarbage();
-        Runnable deletion = () -> {
-            sweeper.deleteGarbage();
-            completedSweeps.increment();
-        };
-        tasks.schedule(
-                "sweep", sweeper, options.gracePeriod(), () -> runSweepStep(deletion, SWEEP_CHECKS_PER_INTERVAL));
-        // Repeats what a crashed front end had scheduled.
-        pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
-            interruptedWorkResolver.accept(pool);
-            collectIfDue(pool);
+    /** Does the work that a crashed front end had scheduled, or that has failed. */
+    private void catchUp(PoolId pool) {
+        interruptedWorkResolver.accept(pool);
+        collectIfDue(pool);
+        if (services.readPool(pool).isPresent()) {
             compactIfDue(pool);
-        }));
-    }
-
-    /** A step scans every tablet, and no other front end sweeps until the claim has expired. */
-    private void runSweepStep(Runnable step, int attemptCount) {
-        try {
-            step.run();
-        } catch (UnavailableException e) {
-            if (attemptCount > 1) {
-                tasks.schedule(
-                        "sweep again", step, getSweepCheckInterval(), () -> runSweepStep(step, attemptCount - 1));
-            }
-            throw e;
         }
-    }
-
-    private Duration getSweepCheckInterval() {
-        return options.sweepInterval().dividedBy(SWEEP_CHECKS_PER_INTERVAL);
     }
 }

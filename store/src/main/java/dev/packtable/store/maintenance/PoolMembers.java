@@ -1,8 +1,10 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Threshold;
@@ -12,6 +14,7 @@ import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads the repositories of a pool in pages. Each repository is read at one instant, but not all at the same one. */
@@ -49,6 +52,19 @@ public record PoolMembers(StoreServices services, PoolId pool) {
                         }));
     }
 
+    /** Returns the members whose record {@code isSelected}, with the pointers of detaches. It reads no refs. */
+    public Stream<MemberId> readIds(Predicate<RepositoryRecord> isSelected) {
+        return readPages(PoolCell.REPOSITORY.getRange(), services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+                .flatMap(List::stream)
+                .filter(cell -> isSelected.test(PoolCell.REPOSITORY.decode(cell)))
+                .map(cell -> new MemberId(pool, PoolCell.parseMember(cell.key())));
+    }
+
+    /** Like {@link #readIds(Predicate)}, for all records. */
+    public Stream<MemberId> readIds() {
+        return readIds(_ -> true);
+    }
+
     /** Returns the first {@code limit} members that are newer than {@code member}. */
     public List<RepositoryState> listAfter(long member, int limit) {
         KeyRange range = PoolCell.REPOSITORY.getRange().startAfter(PoolCell.REPOSITORY.getKey(member));
@@ -67,11 +83,16 @@ public record PoolMembers(StoreServices services, PoolId pool) {
     }
 
     private Stream<RepositoryState> readRecords(KeyRange range, int pageSize) {
+        return readPages(range, pageSize).flatMap(cells -> readStates(cells).stream());
+    }
+
+    private Stream<List<VersionedCell>> readPages(KeyRange range, int pageSize) {
         return Stream.iterate(
-                        readCells(range, pageSize),
-                        cells -> !cells.isEmpty(),
-                        cells -> readCells(range.startAfter(cells.getLast().key()), pageSize))
-                .flatMap(cells -> readStates(cells).stream());
+                readCells(range, pageSize),
+                cells -> !cells.isEmpty(),
+                cells -> cells.size() < pageSize
+                        ? List.of()
+                        : readCells(range.startAfter(cells.getLast().key()), pageSize));
     }
 
     private List<VersionedCell> readCells(KeyRange range, int limit) {

@@ -1,11 +1,11 @@
 package dev.packtable.store.maintenance;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNull;
+
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.IndexCell;
-import dev.packtable.store.pool.LeaseRecords;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
@@ -14,201 +14,279 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.CellKey;
-import dev.packtable.table.Condition;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
-import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the cells that no metadata refers to: those of failed pushes, dropped segments, replaced snapshots and deleted
- * pools. Not thread-safe. One instance makes one pass.
+ * Decides which chunks of one batch no metadata refers to, and deletes them with their index cells: those of failed pushes,
+ * dropped segments, replaced snapshots and deleted pools. Not thread-safe.
  *
  * <p>An unreferenced write may still be writing. One pass records the pool's version; the next makes that the write
  * floor, after which such a write can never be published, and only then are its cells garbage.
  */
 final class Sweeper {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
-    private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
+    private static final int POOL_BATCH_SIZE = 256;
+    private static final int DELETION_BATCH_SIZE = 4096;
+    private static final int HEAP_BYTES_PER_KEY = 300;
+
+    /**
+     * The garbage of one pool.
+     *
+     * @param version the pool's version before this was decided
+     * @param liveNumbers decided together with {@code keys}, so that index cells get the grace period too; null if the index
+     *     is not swept
+     */
+    private record Garbage(
+            PoolId pool,
+            long version,
+            long floor,
+            List<CellKey> keys,
+            @Nullable RoaringBitmap liveNumbers) {}
+
+    /** The garbage of a pool whose consistency has yet to be checked. */
+    private record Decision(Garbage garbage, Optional<ObjectLoader> loader) {}
 
     private final Tables tables;
     private final StoreServices services;
     private final StoreRuntime runtime;
-    private final Set<WriteId> garbageWrites = new HashSet<>();
+    private final Duration floorInterval;
+    private final Map<PoolId, Garbage> garbageByPool = new LinkedHashMap<>();
 
-    /** Decided together with the writes, so that index cells get the grace period too. */
-    private final Map<PoolId, Predicate<IndexCell>> garbageIndexCells = new HashMap<>();
-
-    /** The version that each pool with garbage had before that was decided. Only cells of these pools are deleted. */
-    private final Map<PoolId, Long> decisionVersions = new HashMap<>();
-
-    Sweeper(Tables tables, StoreServices services, StoreRuntime runtime) {
+    /** A pool's write floor rises at most once per {@code floorInterval}, however many batches have its chunks. */
+    Sweeper(Tables tables, StoreServices services, Duration floorInterval) {
         this.tables = tables;
-        this.runtime = runtime;
         this.services = services;
+        this.floorInterval = floorInterval;
+        runtime = services.runtime();
     }
 
-    /** Returns whether this pass should run: no other front end has started one within the sweep interval. */
-    boolean tryClaimPass(Duration interval) {
-        MetadataTable metadata = tables.metadata();
-        Optional<VersionedCell> cell = metadata.readCell(SWEEP_KEY, SWEEP_KEY);
-        LeaseRecord claim = LeaseRecord.newBuilder()
-                .setExpiryEpochMillis(runtime.getEpochMillis() + interval.toMillis())
-                .build();
-        Condition unclaimed = new Condition.VersionEquals(
-                SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
-        return LeaseRecords.findActive(runtime, cell.stream().toList(), interval)
-                        .isEmpty()
-                && metadata.write(
-                                SWEEP_KEY,
-                                List.of(unclaimed),
-                                List.of(new Mutation.Put(SWEEP_KEY, claim.toByteString())))
-                        .isApplied();
+    /** Applies {@code function} to the pools concurrently. A pool for which it fails is reported, and left to the next pass. */
+    static <T> List<T> mapPools(StoreRuntime runtime, List<PoolId> pools, Function<PoolId, Optional<T>> function) {
+        return Parallel.map(runtime, pools, pool -> callForPool(runtime, pool, function)).stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
-    /** Decides what is garbage, and returns every pool that has chunks. */
-    Set<PoolId> findGarbage() {
-        Map<PoolId, Set<WriteId>> writesByPool = new HashMap<>();
-        KeyScan.readPages(tables.chunks(), KeyRange.ALL)
-                .flatMap(List::stream)
-                .map(key -> WriteId.parse(key.column()))
-                .forEach(writeId -> writesByPool
-                        .computeIfAbsent(writeId.pool(), _ -> new HashSet<>())
-                        .add(writeId));
-        writesByPool.forEach((pool, writes) -> {
-            try {
-                findGarbageWrites(pool, writes);
-            } catch (UnavailableException | UnknownOutcomeException e) {
-                logSkippedPool(pool, e);
-            } catch (DataLossException | IllegalStateException e) {
-                runtime.getMetrics().counter("packtable.maintenance.failures").increment();
-                LOG.error("cannot sweep pool {}: {}", pool, e.getMessage());
-            }
-        });
-        return writesByPool.keySet();
+    private static <T> Optional<T> callForPool(
+            StoreRuntime runtime, PoolId pool, Function<PoolId, Optional<T>> function) {
+        try {
+            return function.apply(pool);
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LOG.info("the sweep skips pool {}: {}", pool, e.getMessage());
+        } catch (DataLossException | IllegalStateException e) {
+            LOG.error("cannot sweep pool {}: {}", pool, e.getMessage());
+        }
+        runtime.getMetrics().counter("packtable.maintenance.failures").increment();
+        return Optional.empty();
+    }
+
+    /** Decides which of the chunks in {@code candidatesByPool} are garbage. */
+    void findGarbage(Map<PoolId, List<CellKey>> candidatesByPool) {
+        candidatesByPool.keySet().stream()
+                .gather(Gatherers.windowFixed(POOL_BATCH_SIZE))
+                .flatMap(pools ->
+                        mapPools(
+                                runtime, pools, pool -> decideGarbage(pool, requireNonNull(candidatesByPool.get(pool))))
+                                .stream())
+                .flatMap(decision ->
+                        callForPool(runtime, decision.garbage().pool(), _ -> Optional.of(checkMembers(decision)))
+                                .stream())
+                .forEach(garbage -> garbageByPool.put(garbage.pool(), garbage));
+    }
+
+    /** Returns the heap that this holds until {@link #deleteGarbage}, which is 0 without garbage. */
+    long estimateHeapBytes() {
+        return garbageByPool.values().stream()
+                .mapToLong(garbage -> HEAP_BYTES_PER_KEY * (1L + garbage.keys().size())
+                        + (garbage.liveNumbers() == null
+                                ? 0
+                                : garbage.liveNumbers().getLongSizeInBytes()))
+                .sum();
     }
 
     /** Deletes the garbage. The caller first waits for the grace period, since readers may still use it. */
     void deleteGarbage() {
-        if (!garbageWrites.isEmpty()) {
-            // Index cells go first: a pool is found only through its chunks.
-            garbageIndexCells.forEach((pool, isGarbage) -> deleteCells(
-                    tables.objectIndex(),
-                    KeyRange.ofPrefix(pool.toBytes()),
-                    _ -> pool,
-                    key -> isGarbage.test(IndexCell.parse(pool, key))));
-            deleteCells(
-                    tables.chunks(),
-                    KeyRange.ALL,
-                    key -> WriteId.parse(key.column()).pool(),
-                    key -> garbageWrites.contains(WriteId.parse(key.column())));
-        }
+        // Index cells go first: a pool is found only through its chunks.
+        List<Garbage> all = List.copyOf(garbageByPool.values());
+        List<Boolean> results = Parallel.map(runtime, all, this::tryDeleteIndexCells);
+        IntStream.range(0, all.size())
+                .filter(results::get)
+                .mapToObj(all::get)
+                .flatMap(garbage -> garbage.keys().stream())
+                .gather(Gatherers.windowFixed(DELETION_BATCH_SIZE))
+                .forEach(this::deleteChunks);
     }
 
-    private void findGarbageWrites(PoolId poolId, Set<WriteId> writes) {
-        PoolMetadata metadata = services.metadata();
-        writes.removeAll(metadata.readReferencedWrites(poolId));
-        if (writes.isEmpty()) {
-            return;
+    private Optional<Decision> decideGarbage(PoolId poolId, List<CellKey> candidates) {
+        List<CellKey> keys = removeReferencedKeys(poolId, candidates);
+        if (keys.isEmpty()) {
+            return Optional.empty();
         }
+        PoolMetadata metadata = services.metadata();
         metadata.checkSchema(poolId);
         long version = metadata.read(poolId, PoolCell.CONTROL.createQuery()).getVersion();
         // A detach stores a chunk before it creates its pool, so an absent pool can still gain later writes.
         long absentPoolFloor = version + 1;
-        services.readPool(
+        boolean isFirstOfPass = services.readPool(
                         poolId,
                         PoolCell.SWEEP.createQuery(),
                         PoolCell.LEASE.createQuery(),
                         PoolCell.QUARANTINE.createQuery(),
                         PoolCell.QUARANTINE_PROBE.createQuery())
-                .ifPresent(this::raiseWriteFloor);
+                .filter(this::tryRaiseWriteFloor)
+                .isPresent();
         Optional<ObjectLoader> loader = services.readPool(poolId).map(PoolRead::loader);
         long floor = loader.map(found -> found.getManifest().getControl().getWriteFloor())
                 .orElse(absentPoolFloor);
         // Read after the floor: a write below it that is unreferenced now stays so.
-        writes.removeAll(metadata.readReferencedWrites(poolId));
-        writes.removeIf(writeId -> writeId.startVersion() >= floor);
-        if (!writes.isEmpty()) {
-            loader.ifPresent(found -> new PoolMembers(services, poolId)
-                    .forEach(new ConsistencyCheck(services.runtime(), found)::checkMember));
-            RoaringBitmap live = loader.map(ObjectLoader::listLiveNumbers).orElseGet(RoaringBitmap::new);
-            garbageIndexCells.put(
-                    poolId,
-                    cell -> cell.writeId().startVersion() < floor
-                            && !live.contains(cell.object().number()));
-            garbageWrites.addAll(writes);
-            decisionVersions.put(poolId, version);
-            runtime.recordPath(loader.isPresent() ? RarePath.SWEEP_OF_LIVE_POOL : RarePath.SWEEP_OF_ABSENT_POOL);
+        keys = removeReferencedKeys(
+                poolId,
+                keys.stream()
+                        .filter(key -> WriteId.parse(key.column()).startVersion() < floor)
+                        .toList());
+        if (keys.isEmpty()) {
+            return Optional.empty();
         }
+        RoaringBitmap live = loader.map(ObjectLoader::listLiveNumbers).orElseGet(RoaringBitmap::new);
+        boolean isIndexSwept =
+                !runtime.exceeds(Threshold.SWEPT_INDEX_OBJECT_COUNT, live.getLongCardinality()) || isFirstOfPass;
+        return Optional.of(new Decision(new Garbage(poolId, version, floor, keys, isIndexSwept ? live : null), loader));
     }
 
-    private void raiseWriteFloor(PoolRead read) {
+    /** Returns those of {@code keys} that the metadata of {@code poolId} did not refer to at one instant during the call. */
+    private List<CellKey> removeReferencedKeys(PoolId poolId, List<CellKey> keys) {
+        if (keys.isEmpty()) {
+            return keys;
+        }
+        Map<WriteId, List<CellKey>> keysByWrite = keys.stream()
+                .collect(Collectors.groupingBy(
+                        key -> WriteId.parse(key.column()), LinkedHashMap::new, Collectors.toList()));
+        services.metadata()
+                .forEachReferencedWrite(
+                        poolId, runtime.getThreshold(Threshold.REFERENCE_PAGE_SIZE), keysByWrite::remove);
+        return keysByWrite.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** This computes, so it does not run on a virtual thread. */
+    private Garbage checkMembers(Decision decision) {
+        decision.loader()
+                .ifPresent(loader -> new PoolMembers(services, loader.getPoolId())
+                        .forEach(new ConsistencyCheck(runtime, loader)::checkMember));
+        runtime.recordPath(decision.loader().isPresent() ? RarePath.SWEEP_OF_LIVE_POOL : RarePath.SWEEP_OF_ABSENT_POOL);
+        return decision.garbage();
+    }
+
+    private boolean tryRaiseWriteFloor(PoolRead read) {
+        long nowMillis = runtime.getEpochMillis();
+        Optional<VersionedCell> previousSweep = read.cells().find(PoolCell.SWEEP);
+        if (previousSweep
+                .filter(cell -> !cell.value().isEmpty()
+                        && Math.abs(nowMillis
+                                        - cell.value().asReadOnlyByteBuffer().getLong())
+                                < floorInterval.toMillis())
+                .isPresent()) {
+            return false;
+        }
         ControlRecord control = read.loader().getManifest().getControl();
-        PoolWrite write =
-                new PoolWrite(services, read.loader().getSnapshot()).put(PoolCell.SWEEP.getKey(), ByteString.EMPTY);
+        PoolWrite write = new PoolWrite(services, read.loader().getSnapshot())
+                .add(PoolCell.SWEEP.createPut(Codecs.encodeLongs(nowMillis)));
         // Maintenance can take longer than the sweep interval, and would start again after each fence.
         long maxFloor = read.cells().list(PoolCell.LEASE).stream()
-                .flatMap(cell -> Lease.findActive(services.runtime(), List.of(cell)).stream())
+                .flatMap(cell -> Lease.findActive(runtime, List.of(cell)).stream())
                 .mapToLong(LeaseRecord::getMaxRank)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        for (VersionedCell previousSweep : read.cells().list(PoolCell.SWEEP)) {
-            long floor = Math.max(control.getWriteFloor(), Math.min(previousSweep.version(), maxFloor));
+        previousSweep.ifPresent(cell -> {
+            long floor = Math.max(control.getWriteFloor(), Math.min(cell.version(), maxFloor));
             write.putControl(control.toBuilder().setWriteFloor(floor))
                     .add(new Mutation.Delete(PoolCell.SEGMENT_FENCE.getRange(), floor));
-            OpenQuarantines.createCleanup(services.runtime(), read, floor).forEach(write::add);
-        }
-        write.tryCommit();
-    }
-
-    private void deleteCells(
-            ContentTable table, KeyRange rows, Function<CellKey, PoolId> poolOf, Predicate<CellKey> isGarbage) {
-        KeyScan.readPages(table, rows).forEach(keys -> {
-            List<CellKey> garbage = new ArrayList<>(keys);
-            garbage.removeIf(isGarbage.negate());
-            long fence = table.getDeletionFence();
-            garbage.stream().map(poolOf).distinct().forEach(this::confirmDecision);
-            garbage.removeIf(key -> !decisionVersions.containsKey(poolOf.apply(key)));
-            table.delete(garbage, fence);
-            runtime.getMetrics().counter("packtable.maintenance.swept.cells").increment(garbage.size());
+            OpenQuarantines.createCleanup(runtime, read, floor).forEach(write::add);
         });
+        return write.tryCommit();
     }
 
-    /** Leaves {@code pool} to the next pass, unless the writes that made its cells garbage still hold. */
-    private void confirmDecision(PoolId pool) {
-        Long version = decisionVersions.remove(pool);
-        try {
-            if (version != null && !services.metadata().wasRecoveredSince(pool, version)) {
-                decisionVersions.put(pool, version);
-            }
-        } catch (UnavailableException e) {
-            logSkippedPool(pool, e);
-        }
+    /** Returns false if the pool is left to the next pass. */
+    private boolean tryDeleteIndexCells(Garbage garbage) {
+        RoaringBitmap live = garbage.liveNumbers();
+        ContentTable index = tables.objectIndex();
+        return live == null
+                || KeyScan.readPages(index, KeyRange.ofPrefix(garbage.pool().toBytes()))
+                        .allMatch(page -> {
+                            List<CellKey> keys = page.stream()
+                                    .filter(key -> {
+                                        IndexCell cell = IndexCell.parse(garbage.pool(), key);
+                                        return cell.writeId().startVersion() < garbage.floor()
+                                                && !live.contains(cell.object().number());
+                                    })
+                                    .toList();
+                            if (keys.isEmpty()) {
+                                return true;
+                            }
+                            long fence = index.getDeletionFence();
+                            boolean isConfirmed = !selectConfirmedPools(List.of(garbage.pool()))
+                                    .isEmpty();
+                            if (isConfirmed) {
+                                deleteCells(index, keys, fence);
+                            }
+                            return isConfirmed;
+                        });
     }
 
-    private void logSkippedPool(PoolId pool, RuntimeException failure) {
-        runtime.getMetrics().counter("packtable.maintenance.failures").increment();
-        LOG.info("the sweep skips pool {}: {}", pool, failure.getMessage());
+    private void deleteChunks(List<CellKey> keys) {
+        long fence = tables.chunks().getDeletionFence();
+        Set<PoolId> confirmed = selectConfirmedPools(
+                keys.stream().map(Sweeper::getPool).distinct().toList());
+        deleteCells(
+                tables.chunks(),
+                keys.stream().filter(key -> confirmed.contains(getPool(key))).toList(),
+                fence);
+    }
+
+    /** Returns the pools in which the writes that made cells garbage still hold. */
+    private Set<PoolId> selectConfirmedPools(List<PoolId> pools) {
+        return Set.copyOf(mapPools(
+                runtime,
+                pools,
+                pool -> Optional.of(pool)
+                        .filter(_ -> !services.metadata()
+                                .wasRecoveredSince(
+                                        pool,
+                                        requireNonNull(garbageByPool.get(pool)).version()))));
+    }
+
+    private void deleteCells(ContentTable table, List<CellKey> keys, long fence) {
+        table.delete(keys, fence);
+        runtime.getMetrics().counter("packtable.maintenance.swept.cells").increment(keys.size());
+    }
+
+    static PoolId getPool(CellKey chunkKey) {
+        return WriteId.parse(chunkKey.column()).pool();
     }
 }

@@ -116,7 +116,7 @@ public final class PoolCell<T> {
     /** In the new pool of an unresolved detach: the {@link MemberId}s of the source and of the copy. */
     public static final PoolCell<ByteString> DETACH_SOURCE = define('d', bytes -> bytes, bytes -> bytes, null);
 
-    /** Written by a sweep. The next sweep makes its version the write floor. */
+    /** Written by a sweep, with its time or, by release 0.3.0, empty. The next sweep makes its version the write floor. */
     public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
 
     /** The kinds whose suffix starts with a member, except {@link #QUARANTINE_KINDS}. */

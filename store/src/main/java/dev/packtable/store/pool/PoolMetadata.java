@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.ClusterVersion;
@@ -14,16 +15,21 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads and writes the metadata partitions of pools, whose schema is {@link PoolCell}. Thread-safe. */
 public final class PoolMetadata {
+    /** Each round doubles the page size. */
+    private static final int MAX_REFERENCE_ROUND_COUNT = 8;
+
     private final MetadataTable table;
     private final boolean hasEvents;
 
@@ -63,13 +69,34 @@ public final class PoolMetadata {
             throw new IllegalArgumentException(
                     "one write can publish only one pushed segment, since its version is that segment's rank");
         }
-        return table.write(pool.toBytes(), conditions, mutations);
+        return table.write(pool.toBytes(), conditions, addGcNotice(pool, mutations));
+    }
+
+    /** A write that leaves garbage puts its pool into the GC queue, so that no crash loses that work. */
+    private List<Mutation> addGcNotice(PoolId pool, List<Mutation> mutations) {
+        boolean leavesGarbage = mutations.stream()
+                .anyMatch(mutation ->
+                        mutation instanceof Mutation.Put put && put.key().equals(PoolCell.GARBAGE.getKey()));
+        if (!leavesGarbage || !isEnabled(ClusterVersion.V4)) {
+            return mutations;
+        }
+        Mutation notice = new Mutation.PutInOutbox(QueueCells.getNoticeKey(pool), ByteString.EMPTY);
+        return Stream.concat(mutations.stream(), Stream.of(notice)).toList();
     }
 
     /** See {@link MetadataTable#writeBatch}. */
     List<WriteResult> writeBatch(
             PoolId pool, List<Condition> conditions, List<Mutation> mutations, List<BatchedWrite> followers) {
-        return table.writeBatch(pool.toBytes(), conditions, mutations, followers);
+        return table.writeBatch(
+                pool.toBytes(),
+                conditions,
+                addGcNotice(pool, mutations),
+                followers.stream()
+                        .map(follower -> new BatchedWrite(
+                                follower.conditions(),
+                                addGcNotice(pool, follower.mutations()),
+                                addGcNotice(pool, follower.conflictMutations())))
+                        .toList());
     }
 
     /**
@@ -106,16 +133,47 @@ public final class PoolMetadata {
         }
     }
 
-    /** Returns the writes whose chunks the metadata refers to, at one instant. */
-    public Set<WriteId> readReferencedWrites(PoolId pool) {
+    /**
+     * Visits every write whose chunks the metadata refers to at one instant during the call, and perhaps some that it
+     * referred to earlier in the call. It reads in pages, and then what has changed meanwhile, until one read has all that.
+     */
+    public void forEachReferencedWrite(PoolId pool, int pageSize, Consumer<WriteId> visitor) {
         List<PoolCell<?>> kinds =
                 PoolCell.listKinds().stream().filter(PoolCell::hasReferences).toList();
-        PoolCells cells = read(pool, kinds.stream().map(PoolCell::createQuery).toArray(RangeQuery[]::new));
-        return kinds.stream()
-                .flatMap(kind -> cells.list(kind).stream().flatMap(cell -> listAllReferences(kind, cell)))
+        long afterVersion = 0;
+        for (int round = 0; round < MAX_REFERENCE_ROUND_COUNT; round++) {
+            int limit = pageSize << round;
+            long minVersion = afterVersion;
+            PoolCells firstPages = read(
+                    pool,
+                    kinds.stream()
+                            .map(kind -> new RangeQuery(kind.getRange(), minVersion, limit))
+                            .toArray(RangeQuery[]::new));
+            for (PoolCell<?> kind : kinds) {
+                List<VersionedCell> page = firstPages.list(kind);
+                visitReferences(kind, page, visitor);
+                while (page.size() == limit) {
+                    KeyRange rest = kind.getRange().startAfter(page.getLast().key());
+                    page = read(pool, new RangeQuery(rest, minVersion, limit)).listAll();
+                    visitReferences(kind, page, visitor);
+                }
+            }
+            boolean wasRecovered = minVersion > 0
+                    && MetadataTable.getGeneration(minVersion) != MetadataTable.getGeneration(firstPages.getVersion());
+            if (!wasRecovered
+                    && kinds.stream().allMatch(kind -> firstPages.list(kind).size() < limit)) {
+                return;
+            }
+            afterVersion = wasRecovered ? 0 : firstPages.getVersion();
+        }
+        throw new UnavailableException("pool " + pool + " changes faster than its references can be read");
+    }
+
+    private static void visitReferences(PoolCell<?> kind, List<VersionedCell> cells, Consumer<WriteId> visitor) {
+        cells.stream()
+                .flatMap(cell -> listAllReferences(kind, cell))
                 .filter(value -> !value.getWriteId().isEmpty())
-                .map(value -> WriteId.parse(value.getWriteId()))
-                .collect(Collectors.toSet());
+                .forEach(value -> visitor.accept(WriteId.parse(value.getWriteId())));
     }
 
     boolean isReferenced(WriteId writeId) {
@@ -123,8 +181,12 @@ public final class PoolMetadata {
                 writeId.pool(),
                 PoolCell.PUSHED_SEGMENT.createQuery(writeId.nonce()),
                 PoolCell.COMPACTED_SEGMENT.createQuery(writeId.nonce()));
-        return !segments.listAll().isEmpty()
-                || readReferencedWrites(writeId.pool()).contains(writeId);
+        if (!segments.listAll().isEmpty()) {
+            return true;
+        }
+        Set<WriteId> unreferenced = new HashSet<>(Set.of(writeId));
+        forEachReferencedWrite(writeId.pool(), Threshold.REFERENCE_PAGE_SIZE.getDefaultValue(), unreferenced::remove);
+        return unreferenced.isEmpty();
     }
 
     /** Refuses a record with a field of a later release, which could refer to more chunks. */

@@ -5,6 +5,7 @@ import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.maintenance.RetainedSources;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
@@ -82,7 +83,8 @@ record Detacher(
             tryResolveOutcome(pool);
         }
         // While the copy has its marker, the pointer is the only proof that the move took effect.
-        names.listMembers(pool, record -> !record.getMovedTo().isEmpty()).stream()
+        new PoolMembers(services, pool)
+                .readIds(record -> !record.getMovedTo().isEmpty())
                 .flatMap(id -> RepositoryState.read(services, id).stream())
                 .filter(pointer -> readMarker(
                                 services,
@@ -237,7 +239,7 @@ record Detacher(
 
     /** A copy without a pointer can be in use if the table has lost the deletion of its marker. */
     private boolean isInUse(MemberId copyId) {
-        return names.listMembers(copyId.pool()).stream().anyMatch(member -> !member.equals(copyId))
+        return new PoolMembers(services, copyId.pool()).readIds().anyMatch(member -> !member.equals(copyId))
                 || RepositoryState.read(services, copyId)
                         .filter(copy -> copy.hasMoved() || names.isNamed(copy))
                         .isPresent();

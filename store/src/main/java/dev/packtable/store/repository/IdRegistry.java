@@ -14,10 +14,13 @@ import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the public IDs of repositories unique. Thread-safe.
@@ -102,6 +105,27 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
                 return List.of(Condition.requireAbsent(PoolCell.NAME_FENCE.getKey(nonce)));
             }
         }
+    }
+
+    /**
+     * Must precede the deletion of {@code state}, which proves that the reservation is not that of a later restore. Returns the task
+     * to run after the commit, which never throws.
+     */
+    Runnable startRelease(RepositoryState state) {
+        String id = state.getPublicId();
+        Optional<VersionedCell> cell = state.hasForeignId() && metadata.isEnabled(ClusterVersion.V4)
+                ? readCell(id).filter(found -> getTarget(id, Optional.of(found)).equals(state.getId()))
+                : Optional.empty();
+        return () -> cell.ifPresent(found -> {
+            try {
+                metadata.write(
+                        getPartition(id),
+                        List.of(Condition.requireUnchanged(found)),
+                        List.of(Mutation.deleteKey(found.key())));
+            } catch (UnavailableException | UnknownOutcomeException e) {
+                LoggerFactory.getLogger(IdRegistry.class).debug("the reservation of the ID {} stays", id, e);
+            }
+        });
     }
 
     /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */

@@ -20,6 +20,7 @@ import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.store.support.SweepSlice;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -32,10 +33,12 @@ import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -237,18 +240,28 @@ final class NameHistory {
                 read.isOf(repositoryId) ? stored.startMicros() : storedMicros, Math.max(lostMicros, expiredMicros));
     }
 
-    /** Deletes the old cells of repositories that no longer have their name. Reads every cell, one page at a time. */
-    void expireCells() {
+    /** Deletes the old cells of repositories that no longer have their name. Reads every cell of {@code slice}, one page at a time. */
+    void expireCells(SweepSlice slice) {
         if (metadata.isEnabled(ClusterVersion.V4)) {
-            var _ = Parallel.map(runtime, NameHistoryCells.listPartitions(), partition -> {
+            for (ByteString partition : slice.selectFrom(NameHistoryCells.listPartitions())) {
                 List<VersionedCell> page = readPage(partition, RECOVERY_KEY);
                 while (!page.isEmpty()) {
-                    page.forEach(this::expireCell);
+                    // The names of one filter would conflict with each other.
+                    Map<ByteString, List<VersionedCell>> cellsByFilter = page.stream()
+                            .collect(
+                                    Collectors.groupingBy(cell -> getExpiryKey(new RepositoryName(splitKey(cell)[0]))));
+                    var _ = Parallel.map(runtime, List.copyOf(cellsByFilter.values()), cells -> {
+                        cells.forEach(this::expireCell);
+                        return cells;
+                    });
                     page = readPage(partition, page.getLast().key());
                 }
-                return partition;
-            });
+            }
         }
+    }
+
+    private static String[] splitKey(VersionedCell cell) {
+        return cell.key().toStringUtf8().split(" ", 3);
     }
 
     private List<VersionedCell> readPage(ByteString partition, ByteString afterKey) {
@@ -258,7 +271,7 @@ final class NameHistory {
     }
 
     private void expireCell(VersionedCell cell) {
-        String[] keyFields = cell.key().toStringUtf8().split(" ", 3);
+        String[] keyFields = splitKey(cell);
         RepositoryName name = new RepositoryName(keyFields[0]);
         List<Condition> unchanged = List.of(Condition.requireUnchanged(cell));
         if (keyFields.length > 1) {

@@ -6,12 +6,10 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.Tables;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.NameReservation;
-import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Parallel;
@@ -33,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -229,18 +226,6 @@ final class NameRegistry {
                                         findState(name, reservation.id()).isEmpty()))
                         .stream())
                 .flatMap(Optional::stream)
-                .toList();
-    }
-
-    /** Returns all members of {@code pool}, whether or not a name leads to them. */
-    List<MemberId> listMembers(PoolId pool) {
-        return listMembers(pool, _ -> true);
-    }
-
-    List<MemberId> listMembers(PoolId pool, Predicate<RepositoryRecord> isSelected) {
-        return services.metadata().read(pool, PoolCell.REPOSITORY.createQuery()).listAll().stream()
-                .filter(cell -> isSelected.test(PoolCell.REPOSITORY.decode(cell)))
-                .map(cell -> new MemberId(pool, PoolCell.parseMember(cell.key())))
                 .toList();
     }
 

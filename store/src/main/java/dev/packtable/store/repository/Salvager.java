@@ -9,6 +9,7 @@ import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.events.EventFeed;
+import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.maintenance.RetainedSources;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolTransaction;
@@ -118,22 +119,22 @@ public final class Salvager {
      * Returns when every repository of {@code pool} has a name and an ID of its own, and the history of each of its refs can be read in full.
      */
     public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
-        List<MemberId> members = names.listMembers(pool);
+        PoolMembers members = new PoolMembers(services, pool);
         boolean isUnfinishedCopy = Detacher.readMarker(services, pool).isPresent()
-                && members.stream()
+                && members.readIds()
                         .flatMap(id -> RepositoryState.read(services, id).stream())
                         .noneMatch(names::isNamed);
-        if (!members.isEmpty() && !isUnfinishedCopy) {
-            List<MemberId> restoredSources = names.listMembers(pool, RepositoryRecord::hasRetainedSource).stream()
+        if (members.readIds().findAny().isPresent() && !isUnfinishedCopy) {
+            List<MemberId> restoredSources = members.readIds(RepositoryRecord::hasRetainedSource)
                     .filter(this::restoreSource)
                     .toList();
-            members.forEach(id -> restoreId(id, listener));
-            members.forEach(id -> restoreName(id, listener));
+            members.readIds().forEach(id -> restoreId(id, listener));
+            members.readIds().forEach(id -> restoreName(id, listener));
             restoredSources.stream()
                     .flatMap(id -> readMember(id).stream())
                     .forEach(source -> listener.onChange(
                             new SalvagedRepository(source.getSettings().name(), Set.of(Loss.DETACH), List.of())));
-            members.forEach(id -> storeRestrictedSettings(id, listener));
+            members.readIds().forEach(id -> storeRestrictedSettings(id, listener));
             recovery.salvagePool(pool, events::streamPublishedEvents, progress, listener);
         }
     }

@@ -9,6 +9,7 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.MemoryPool;
+import dev.packtable.store.PoolChangePage;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushTooLargeException;
@@ -25,6 +26,7 @@ import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.pool.MemberId;
@@ -67,6 +69,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -119,6 +122,9 @@ public final class TableRepositoryStore implements RepositoryStore {
         sharedReads = new SharedReads(runtime);
         ids = new IdRegistry(services, tables.metadata(), names);
         events = new EventFeed(tables.metadata(), services, names::findState, runtime);
+        if (options.isMaintenanceAutomatic()) {
+            events.startSignals();
+        }
         maintenance = new Maintenance(
                 tables,
                 services,
@@ -126,7 +132,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 options,
                 memory,
                 pool -> createDetacher().resolveIfInterrupted(pool),
-                names.getHistory()::expireCells);
+                List.of(names.getHistory()::expireCells, events::expireCells));
         recovery =
                 new Recovery(maintenance, (member, progress) -> createDetacher().detach(member, progress));
     }
@@ -326,10 +332,12 @@ public final class TableRepositoryStore implements RepositoryStore {
             PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
             EventMarks.markDeletion(write, resolved.state());
             Runnable releaseFinisher = names.getHistory().startRelease(resolved.state());
+            Runnable idReleaseFinisher = ids.startRelease(resolved.state());
             if (!transaction.tryCommitPausingPushes(write, resolved.state().getId())) {
                 return Optional.empty();
             }
             releaseFinisher.run();
+            idReleaseFinisher.run();
             return Optional.of(resolved);
         });
         names.release(deleted.reservation());
@@ -345,6 +353,16 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public EventPage readEvents(String cursor, int limit, boolean isPassive) {
         return events.readEvents(cursor, limit, isPassive);
+    }
+
+    @Override
+    public BooleanSupplier watchEvents() {
+        return events.startWatch();
+    }
+
+    @Override
+    public PoolChangePage readPoolChanges(String cursor, int limit) {
+        return events.readPoolChanges(cursor, limit, tables.chunks()::getDeletionFence);
     }
 
     @Override
@@ -373,7 +391,10 @@ public final class TableRepositoryStore implements RepositoryStore {
             // The garbage of a detach is in the pool that the repository has left.
             backoff.runWhileStale(() -> {
                 if (tasks.contains(MaintenanceTask.GC)
-                        && !names.listMembers(oldPool).isEmpty()) {
+                        && new PoolMembers(services, oldPool)
+                                .readIds()
+                                .findAny()
+                                .isPresent()) {
                     maintenance.runTasks(oldPool, Set.of(MaintenanceTask.GC), progress);
                 }
             });
@@ -411,6 +432,7 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public void close() {
+        events.stopSignals();
         runtime.close();
     }
 

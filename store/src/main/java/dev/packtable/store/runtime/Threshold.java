@@ -65,6 +65,22 @@ public enum Threshold {
     NAME_HISTORY_SECONDS(30 * 24 * 3600),
     /** The cells of the names' history that the sweep reads at once. */
     NAME_HISTORY_PAGE_SIZE(1000),
+    /** The progress of a repository that was deleted longer ago expires from the event feed. */
+    EVENT_PROGRESS_SECONDS(30 * 24 * 3600),
+    /** The cells of the event feed that the sweep reads at once. */
+    EVENT_EXPIRY_PAGE_SIZE(512),
+    /** The bytes of events up to which a repository shares an append to the feed with others. */
+    SHARED_APPEND_BYTES(16 << 10),
+    /** The parts of a sweep that front ends claim separately; at most 256. */
+    SWEEP_SLICE_COUNT(16),
+    /** The sweep collects this many chunks that are in no segment before it looks for their other references. */
+    SWEEP_BATCH_SIZE(50_000),
+    /** The object index of a larger pool is scanned once per sweep, and not once per slice with garbage. */
+    SWEPT_INDEX_OBJECT_COUNT(100_000),
+    /** The cells of each kind that a search for a pool's references reads at once. */
+    REFERENCE_PAGE_SIZE(1000),
+    /** The entries of the GC queue that a front end claims at once. */
+    QUEUE_CLAIM_SIZE(16),
     /** The repositories that maintenance reads at one instant. */
     MEMBER_PAGE_SIZE(128),
     /** Pushes into a pool of more segments are delayed. */

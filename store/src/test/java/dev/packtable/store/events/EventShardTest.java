@@ -97,7 +97,7 @@ final class EventShardTest {
     private static void append(EventShard shard, int count, boolean isPaced) {
         assertThat(shard.tryAppend(
                         Collections.nCopies(count, EVENT),
-                        Condition.requireAbsent(EventShard.MARK_PREFIX),
+                        List.of(Condition.requireAbsent(EventShard.MARK_PREFIX)),
                         List.of(),
                         isPaced))
                 .isTrue();

@@ -88,7 +88,7 @@ class DeadDeltaBaseTest {
 
         assertThat(TestMaintenance.create(fixture).collectIfDue()).isTrue();
         assertStorageIsBounded();
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
         fixture.assertCloneIsExact(fixture.createColdStore().open(UPSTREAM));
         fixture.runMaintenance(UPSTREAM, GC);
 
@@ -122,7 +122,7 @@ class DeadDeltaBaseTest {
 
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(61);
         assertStorageIsBounded();
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
         fixture.assertCloneIsExact(fixture.createColdStore().open(UPSTREAM));
     }
 
@@ -199,16 +199,8 @@ class DeadDeltaBaseTest {
     }
 
     private boolean isSecretStored() {
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
         return fixture.chunks.getValues().values().stream()
                 .anyMatch(chunk -> new String(chunk, ISO_8859_1).contains(SECRET));
-    }
-
-    private void sweepTwice() {
-        for (int pass = 0; pass < 2; pass++) {
-            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createServices(), StoreFixture.RUNTIME);
-            sweeper.findGarbage();
-            sweeper.deleteGarbage();
-        }
     }
 }

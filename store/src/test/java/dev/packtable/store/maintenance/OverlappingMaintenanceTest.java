@@ -71,8 +71,7 @@ class OverlappingMaintenanceTest {
 
     @Test
     void automaticGcRunsAfterTheHolderOfItsLease() {
-        createMaintenance(fixture.tables).scheduleGarbageCollection(poolId);
-        deferredTasks.remove(); // the sweep
+        scheduleGcAtClusterVersion3(fixture.tables);
 
         try (var _ = acquireMajorLease()) {
             deferredTasks.remove().run();
@@ -97,7 +96,7 @@ class OverlappingMaintenanceTest {
             fixture.push(UPSTREAM, "refs/heads/" + index, fixture.history.createCommit(Map.of("c", "c" + index)));
         }
         Maintenance maintenance = createMaintenance(fixture.tables);
-        deferredTasks.remove(); // the sweep
+        deferredTasks.clear(); // the recurring tasks
         maintenance.throttlePush(services.readPoolOrThrow(poolId).loader());
 
         deferredTasks.remove().run();
@@ -109,8 +108,7 @@ class OverlappingMaintenanceTest {
 
     @Test
     void automaticGcIsRepeatedAfterAFailure() {
-        createMaintenance(createFailingTables("writeToReservedSpace")).scheduleGarbageCollection(poolId);
-        deferredTasks.remove(); // the sweep
+        scheduleGcAtClusterVersion3(createFailingTables("writeToReservedSpace"));
         deferredTasks.remove().run();
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
 
@@ -126,7 +124,7 @@ class OverlappingMaintenanceTest {
         sweepTwice();
         createMaintenance(createFailingTables(failingMethodName));
 
-        for (int taskCount = 0; taskCount < 10; taskCount++) {
+        for (int taskCount = 0; taskCount < 20; taskCount++) {
             deferredTasks.remove().run();
         }
 
@@ -179,8 +177,10 @@ class OverlappingMaintenanceTest {
         StoreServices unavailablePools = StoreServices.create(
                 tables, services.runtime(), services.caches(), services.scratch(), services.hasher());
 
-        assertThat(new Sweeper(tables, unavailablePools, services.runtime()).findGarbage())
-                .containsExactly(poolId);
+        assertThat(TestMaintenance.findGarbage(tables, unavailablePools).estimateHeapBytes())
+                .isZero();
+        assertThat(fixture.metrics.counter("packtable.maintenance.failures").count())
+                .isOne();
     }
 
     @Test
@@ -215,7 +215,15 @@ class OverlappingMaintenanceTest {
         }
     }
 
-    /** Returns automatic maintenance that adds its tasks to {@link #deferredTasks}. The first is the recurring sweep. */
+    /** Later cluster versions use the {@link GcQueue}. */
+    private void scheduleGcAtClusterVersion3(Tables tables) {
+        Maintenance maintenance = createMaintenance(new Tables(
+                tables.chunks(), tables.objectIndex(), StoreFixture.withClusterVersion(tables.metadata(), 3)));
+        deferredTasks.clear(); // the recurring tasks
+        maintenance.scheduleGarbageCollection(poolId);
+    }
+
+    /** Returns automatic maintenance that adds its tasks to {@link #deferredTasks}. */
     private Maintenance createMaintenance(Tables tables) {
         StoreRuntime runtime = new InlineRuntime() {
             @Override
@@ -245,7 +253,7 @@ class OverlappingMaintenanceTest {
                 StoreFixture.createOptions(directory, true),
                 new MemoryBudget(runtime.getMemory()),
                 _ -> {},
-                () -> {});
+                List.of());
     }
 
     /** Returns tables in which the first call of {@code methodName} on the chunk table fails. */
@@ -268,7 +276,7 @@ class OverlappingMaintenanceTest {
     /** The second pass raises the write floor. Their deletions would follow after the grace period. */
     private void sweepTwice() {
         for (int pass = 0; pass < 2; pass++) {
-            new Sweeper(fixture.tables, services, services.runtime()).findGarbage();
+            TestMaintenance.findGarbage(fixture.tables, services);
         }
     }
 }

@@ -83,8 +83,7 @@ class RecoveryFenceTest {
         maintenance.collectIfDue();
         Tables tables = new Tables(
                 observeDeletes(fixture.chunks), observeDeletes(fixture.objectIndex), fixture.tables.metadata());
-        Sweeper sweeper = new Sweeper(tables, services, services.runtime());
-        sweeper.findGarbage();
+        Sweeper sweeper = TestMaintenance.findGarbage(tables, services);
 
         assertDeletionIsFenced(
                 recovery,

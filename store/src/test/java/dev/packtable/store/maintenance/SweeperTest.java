@@ -34,6 +34,7 @@ import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.SweepSlice;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -44,11 +45,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,9 +185,8 @@ class SweeperTest {
     void indexCellsThatBecomeGarbageDuringAPassStayReadable() throws IOException {
         fixture.push(UPSTREAM, "refs/heads/topic", topic);
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
-        createSweeper().findGarbage();
-        Sweeper sweeper = createSweeper();
-        sweeper.findGarbage();
+        findGarbage();
+        Sweeper sweeper = findGarbage();
         Repository reader = fixture.createColdStore().open(UPSTREAM);
         fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
@@ -226,16 +229,16 @@ class SweeperTest {
         AtomicInteger callCount = new AtomicInteger(1);
         for (int step = 0; callCount.getAndSet(0) > step; step++) {
             pushBase(directory);
-            Sweeper sweeper = createSweeper();
+            List<Sweeper> sweepers = new ArrayList<>();
             int sweepStep = step;
             try (RepositoryStore store = fixture.createHookedStore(() -> {
                 if (callCount.getAndIncrement() == sweepStep) {
-                    sweeper.findGarbage();
+                    sweepers.add(findGarbage());
                 }
             })) {
                 store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
             }
-            sweeper.deleteGarbage();
+            sweepers.forEach(Sweeper::deleteGarbage);
             assertThat(fixture.createColdStore().open(UPSTREAM).findReachable(List.of(base)))
                     .as("step %d", step)
                     .containsExactly(base);
@@ -265,14 +268,25 @@ class SweeperTest {
     }
 
     @Test
-    void claimFromAWrongClockDoesNotStopTheSweep() {
+    void claimFromAWrongClockDoesNotStopTheSweep(@TempDir Path directory) {
         ByteString key = ByteString.copyFromUtf8("sweep");
         LeaseRecord claim = LeaseRecord.newBuilder()
                 .setExpiryEpochMillis(Instant.now().plus(Duration.ofDays(365)).toEpochMilli())
                 .build();
         fixture.tables.metadata().write(key, List.of(), List.of(new Mutation.Put(key, claim.toByteString())));
-        assertThat(createSweeper().tryClaimPass(Duration.ofHours(6))).isTrue();
-        assertThat(createSweeper().tryClaimPass(Duration.ofHours(6))).isFalse();
+        SweepScheduler scheduler = new SweepScheduler(
+                fixture.tables,
+                services,
+                StoreFixture.createOptions(directory, true),
+                new BackgroundTasks(services.runtime()),
+                rows -> new ChunkScan(fixture.chunks, services, rows, _ -> false, _ -> {}),
+                List.of());
+        assertThat(Stream.generate(scheduler::tryClaimSlice)
+                        .limit(17)
+                        .flatMap(Optional::stream)
+                        .map(SweepSlice::index))
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, 16).boxed().toList());
     }
 
     @Test
@@ -349,7 +363,7 @@ class SweeperTest {
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
     }
 
-    private Sweeper createSweeper() {
-        return new Sweeper(fixture.tables, services, services.runtime());
+    private Sweeper findGarbage() {
+        return TestMaintenance.findGarbage(fixture.tables, services);
     }
 }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.KeyRange;
 import java.time.Duration;
 import java.util.List;
 
@@ -55,10 +57,17 @@ public final class TestMaintenance {
     /** The second pass deletes what was garbage before the first. */
     public static void sweepTwice(StoreFixture fixture) {
         for (int pass = 0; pass < 2; pass++) {
-            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createServices(), StoreFixture.RUNTIME);
-            sweeper.findGarbage();
-            sweeper.deleteGarbage();
+            findGarbage(fixture.tables, fixture.createServices()).deleteGarbage();
         }
+    }
+
+    /** Makes one pass over all chunks, which raises each write floor however recent the previous pass was. */
+    static Sweeper findGarbage(Tables tables, StoreServices services) {
+        Sweeper sweeper = new Sweeper(tables, services, Duration.ZERO);
+        ChunkScan scan = new ChunkScan(tables.chunks(), services, KeyRange.ALL, _ -> false, _ -> {});
+        sweeper.findGarbage(scan.readCandidates());
+        assertThat(scan.isFinished()).isTrue();
+        return sweeper;
     }
 
     /** Runs {@code removal}, which takes the last member out of the pool, and then deletes the pool. */

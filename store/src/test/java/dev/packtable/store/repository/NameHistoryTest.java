@@ -11,6 +11,7 @@ import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
 import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.store.support.SweepSlice;
 import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -152,11 +153,11 @@ final class NameHistoryTest {
             store.delete(name);
         }
         GrantIssuance later = issueGrantAfter(Duration.ofDays(29));
-        history.expireCells();
+        history.expireCells(SweepSlice.ALL);
         assertThat(listCells()).hasSize(1_000);
 
         epochMillis += Duration.ofDays(2).toMillis();
-        history.expireCells();
+        history.expireCells(SweepSlice.ALL);
 
         assertThat(listCells()).isEmpty();
         assertThat(names.stream().map(this::create))
@@ -178,7 +179,7 @@ final class NameHistoryTest {
         metadata.setClusterVersion(4);
 
         epochMillis += EXPIRY.toMillis();
-        history.expireCells();
+        history.expireCells(SweepSlice.ALL);
 
         assertThat(List.of(old, UNTIMED, later).stream().map(store.open(NAME)::acceptsNameGrant))
                 .containsExactly(false, true, true);
@@ -192,7 +193,7 @@ final class NameHistoryTest {
         store.delete(NAME);
 
         epochMillis += EXPIRY.toMillis();
-        history.expireCells();
+        history.expireCells(SweepSlice.ALL);
 
         assertThat(listCells()).hasSize(2);
     }

@@ -65,7 +65,8 @@ final class PoolChecker {
     /** {@code gainedObjects} are those that the write has made reachable from a member. */
     void checkAfterWrite(long timeNanos, ObjectSet gainedObjects) {
         Set<WriteId> previousWrites = referencedWrites;
-        referencedWrites = services.metadata().readReferencedWrites(poolId);
+        referencedWrites = new HashSet<>();
+        services.metadata().forEachReferencedWrite(poolId, /* pageSize= */ 100_000, referencedWrites::add);
         previousWrites.forEach(writeId -> releaseTimesNanos.put(writeId, timeNanos));
         services.readPool(poolId).map(PoolRead::loader).ifPresent(loader -> {
             checkControlChunks(loader);
