@@ -60,7 +60,7 @@ public final class BackupCommand {
                             id,
                             snapshot.time().toString(),
                             Integer.toString(snapshot.getRepositoryCount()),
-                            Integer.toString(snapshot.pools().size()),
+                            Integer.toString(snapshot.listPools().size()),
                             snapshot.clusterId()));
                 } catch (DamagedBackupException e) {
                     System.err.println("packtable: " + e.getMessage());

@@ -10,6 +10,7 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -20,7 +21,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * A locked backup directory and its snapshots. The locks are byte ranges of the format file, so the kernel releases them
@@ -114,20 +114,21 @@ final class BackupDirectory implements Closeable {
         if (!id.matches(SNAPSHOT_ID_SYNTAX) || Files.notExists(file)) {
             throw new CommandException(root + " has no snapshot '" + id + "'; see 'packtable backup list'");
         }
-        String content = Files.readString(file, ISO_8859_1);
-        if (!id.equals(computeId(parseSequence(id), content))) {
+        if (!id.equals(computeId(parseSequence(id), file))) {
             throw new DamagedBackupException(file, "does not match its SHA-256");
         }
-        return Snapshot.parse(content);
+        return Snapshot.read(file);
     }
 
     /** Publishes {@code snapshot}, whose files must be durable, and returns its ID. */
     String addSnapshot(Snapshot snapshot) throws IOException {
         List<String> ids = listSnapshotIds();
-        String content = snapshot.format();
-        String id = computeId(ids.isEmpty() ? 1 : parseSequence(ids.getLast()) + 1, content);
-        Path temporaryFile =
-                Files.writeString(Files.createTempFile(dataFiles.temporaryDirectory(), null, null), content, SYNC);
+        Path temporaryFile = Files.createTempFile(dataFiles.temporaryDirectory(), null, null);
+        try (Writer writer = Files.newBufferedWriter(temporaryFile, ISO_8859_1)) {
+            snapshot.writeTo(writer);
+        }
+        PrivateFiles.syncPath(temporaryFile);
+        String id = computeId(ids.isEmpty() ? 1 : parseSequence(ids.getLast()) + 1, temporaryFile);
         Files.move(temporaryFile, getSnapshotDirectory().resolve(id), StandardCopyOption.ATOMIC_MOVE);
         PrivateFiles.syncPath(getSnapshotDirectory());
         return id;
@@ -185,12 +186,12 @@ final class BackupDirectory implements Closeable {
         return root.resolve("snapshots");
     }
 
-    private static String computeId(long sequence, String content) {
+    private static String computeId(long sequence, Path file) throws IOException {
         return String.format(
                 Locale.ROOT,
                 "%06d-%s",
                 sequence,
-                DigestUtils.sha256Hex(content.getBytes(ISO_8859_1)).substring(0, ID_DIGEST_LENGTH));
+                DataFiles.computeDigest(file, Files.size(file)).substring(0, ID_DIGEST_LENGTH));
     }
 
     private static long parseSequence(String id) {

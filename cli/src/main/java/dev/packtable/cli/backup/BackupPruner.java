@@ -81,7 +81,7 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
         Set<String> missingPoolIds = new HashSet<>(newest.skippedPoolIds());
         snapshotById.forEach((id, snapshot) -> {
             if (missingPoolIds.removeAll(
-                    snapshot.pools().stream().map(Snapshot.Pool::id).toList())) {
+                    snapshot.listPools().stream().map(Snapshot.Pool::id).toList())) {
                 contentById.put(id, "a skipped pool");
             }
         });
@@ -89,7 +89,7 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
         Set<String> missingRepositoryIds = new HashSet<>(newest.skippedRepositoryIds());
         Set<DataFile> visitedManifests = new HashSet<>();
         for (Map.Entry<String, Snapshot> entry : snapshotById.entrySet()) {
-            for (Snapshot.Pool pool : entry.getValue().pools()) {
+            for (Snapshot.Pool pool : entry.getValue().listPools()) {
                 if (!missingRepositoryIds.isEmpty()
                         && visitedManifests.add(pool.manifest())
                         && missingRepositoryIds.removeAll(readRepositoryIds(pool))) {

@@ -55,7 +55,9 @@ final class BackupVerifier {
             Snapshot snapshot = snapshotById.get(id);
             boolean isIntact = snapshot != null
                     && intactFiles.containsAll(snapshot.listClusterFiles())
-                    && snapshot.pools().stream().map(Snapshot.Pool::manifest).allMatch(restorableManifests::contains);
+                    && snapshot.listPools().stream()
+                            .map(Snapshot.Pool::manifest)
+                            .allMatch(restorableManifests::contains);
             System.out.println("snapshot " + id + ": " + (isIntact ? "intact" : "damaged"));
             if (!isIntact) {
                 damagedIds.add(id);
@@ -72,7 +74,7 @@ final class BackupVerifier {
     private void verifyPools(Collection<Snapshot> snapshots) throws IOException, InterruptedException {
         Map<String, SequencedSet<Snapshot.Pool>> statesByPoolId = new LinkedHashMap<>();
         snapshots.stream()
-                .flatMap(snapshot -> snapshot.pools().stream())
+                .flatMap(snapshot -> snapshot.listPools().stream())
                 .forEach(pool -> statesByPoolId
                         .computeIfAbsent(pool.id(), _ -> new LinkedHashSet<>())
                         .add(pool));

@@ -93,12 +93,18 @@ record DataFiles(Path root, Path temporaryDirectory) {
     /** Returns the path of {@code file}, or throws if it is damaged. */
     Path verifyDigest(DataFile file) throws IOException {
         verifySize(file);
-        try (InputStream input = new BufferedInputStream(Files.newInputStream(getPath(file)), BUFFER_BYTES)) {
-            if (!DigestUtils.sha256Hex(input).equals(file.digest())) {
-                throw new DamagedBackupException(getPath(file), "does not match its SHA-256");
-            }
+        if (!computeDigest(getPath(file), file.sizeBytes()).equals(file.digest())) {
+            throw new DamagedBackupException(getPath(file), "does not match its SHA-256");
         }
         return getPath(file);
+    }
+
+    /** Most files are far smaller than a full buffer. */
+    static String computeDigest(Path path, long sizeBytes) throws IOException {
+        try (InputStream input =
+                new BufferedInputStream(Files.newInputStream(path), Math.clamp(sizeBytes, 1, BUFFER_BYTES))) {
+            return DigestUtils.sha256Hex(input);
+        }
     }
 
     /** Ignores files that no backup wrote. */

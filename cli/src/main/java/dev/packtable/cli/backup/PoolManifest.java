@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * One pool in a snapshot.
@@ -80,6 +81,13 @@ record PoolManifest(List<DataFile> packs, List<DataFile> baseRefFiles, List<Memb
                 .equals(liveMembers.stream()
                         .map(live -> Map.entry(ApiClient.getId(live.repository()), live.fingerprint()))
                         .toList());
+    }
+
+    /** No two members of a snapshot may have one of these in common. */
+    List<String> listIdsAndNames() {
+        return members.stream()
+                .flatMap(member -> Stream.of(member.getId(), member.getName().value()))
+                .toList();
     }
 
     List<StoredRefs> listRefs() {

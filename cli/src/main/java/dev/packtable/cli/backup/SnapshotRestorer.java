@@ -27,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Restores from one snapshot, by importing from a scratch copy of each pool.
@@ -39,7 +38,7 @@ record SnapshotRestorer(
     void restoreCluster(boolean allowsLiveCluster) throws IOException, InterruptedException {
         RestoreGuard guard = new RestoreGuard(api);
         boolean isLive = jobs.runJob(() -> guard.isClusterLive(snapshot, this::grantsAccess));
-        String digest = DigestUtils.sha256Hex(snapshot.format());
+        String digest = snapshot.computeDigest();
         // The rest of a second snapshot may have been deleted or revoked before the first one was taken.
         Optional<RestoreGuard.Remainder> remainder = jobs.runJob(guard::findRemainder)
                 .filter(found -> !allowsLiveCluster && !found.snapshotDigest().equals(digest));
@@ -61,7 +60,7 @@ record SnapshotRestorer(
         }
         Set<String> missingPoolIds = new ConcurrentSkipListSet<>(
                 remainder.map(RestoreGuard.Remainder::poolIds).orElseGet(snapshot::listPoolIds));
-        List<Snapshot.Pool> pools = snapshot.pools().stream()
+        List<Snapshot.Pool> pools = snapshot.listPools().stream()
                 .filter(pool -> missingPoolIds.contains(pool.id()))
                 .toList();
         boolean hasRecords = remainder.isPresent() || restoreTransferRecords(_ -> true);
@@ -99,7 +98,7 @@ record SnapshotRestorer(
 
     private boolean grantsAccess() throws IOException {
         try {
-            for (Snapshot.Pool pool : snapshot.pools()) {
+            for (Snapshot.Pool pool : snapshot.listPools()) {
                 if (PoolManifest.read(files, pool.manifest()).members().stream()
                         .anyMatch(member -> member.repository().path("public").asBoolean())) {
                     return true;
@@ -119,7 +118,7 @@ record SnapshotRestorer(
     private List<Snapshot.Pool> findPools(Set<RepositoryName> names) throws IOException {
         Set<RepositoryName> missingNames = new HashSet<>(names);
         List<Snapshot.Pool> pools = new ArrayList<>();
-        for (Snapshot.Pool pool : snapshot.pools()) {
+        for (Snapshot.Pool pool : snapshot.listPools()) {
             try {
                 List<PoolManifest.Member> members =
                         PoolManifest.read(files, pool.manifest()).members();

@@ -240,7 +240,7 @@ public final class ApiClient {
     }
 
     /** Returns nothing for a front end's 404. */
-    Optional<JsonNode> callUnlessAbsent(String method, String path) throws IOException, InterruptedException {
+    public Optional<JsonNode> callUnlessAbsent(String method, String path) throws IOException, InterruptedException {
         return callUnless(Problem.NOT_FOUND, method, path, null);
     }
 

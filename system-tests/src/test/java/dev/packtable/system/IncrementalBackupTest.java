@@ -1,0 +1,82 @@
+package dev.packtable.system;
+
+import static dev.packtable.system.GitObjects.createBlob;
+import static dev.packtable.system.GitObjects.createCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.RepositoryName;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The snapshots that {@code packtable backup create} derives from the previous one and the event feed. */
+class IncrementalBackupTest extends BackupTestBase {
+    private static final RepositoryName FORK = new RepositoryName("b/app");
+
+    @BeforeEach
+    void createFirstSnapshot() {
+        createSnapshot();
+    }
+
+    @Test
+    void readsOnlyThePoolsThatHaveChanged() throws Exception {
+        forcePush("c/tool", createCommit(createBlob("changed")));
+        AtomicBoolean hasListed = new AtomicBoolean();
+        cluster.runBefore("list", () -> hasListed.set(true));
+
+        String output = cluster.run("backup", "create", outputDirectory);
+
+        assertThat(hasListed).isFalse();
+        assertThat(output).contains("c/tool: copied").doesNotContain("a/app");
+        assertRestores(output.lines().toList().getLast(), readState(cluster));
+    }
+
+    @Test
+    void omitsADeletedPool() throws Exception {
+        cluster.deleteRepository("c/tool");
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void followsADetachWithoutAnEvent() throws Exception {
+        cluster.getFrontend().runMaintenance(FORK, MaintenanceTask.DETACH);
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void keepsWhatIsDetachedBeforeItsPoolIsRead() throws Exception {
+        forcePush("a/app", createCommit(createBlob("changed"), sharedCommit));
+        cluster.runBefore("openPool", () -> cluster.getFrontend().runMaintenance(FORK, MaintenanceTask.DETACH));
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void readsAnUnchangedPoolWhoseNameACopiedRepositoryHasTaken() throws Exception {
+        forcePush("a/app", createCommit(createBlob("changed"), sharedCommit));
+        cluster.runBefore("openPool", () -> {
+            cluster.updateRepository("c/tool", Map.of("name", "d/tool"));
+            cluster.updateRepository("b/app", Map.of("name", "c/tool"));
+        });
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void changeDuringABackupIsInTheNextOne() throws Exception {
+        forcePush("a/app", createCommit(createBlob("changed"), sharedCommit));
+        cluster.runBefore("planPoolPack", () -> forcePush("c/tool", createCommit(createBlob("later"))));
+        createSnapshot();
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void listsAllRepositoriesAfterARecovery() throws Exception {
+        Runnable rollback = cluster.createRollback();
+        forcePush("c/tool", createCommit(createBlob("lost")));
+        createSnapshot();
+        rollback.run();
+
+        assertThat(cluster.run("backup", "create", outputDirectory)).contains("a/app: copied", "c/tool: copied");
+    }
+}
