@@ -49,13 +49,14 @@ class EventCostTest {
     private final AtomicReference<Runnable> beforeShardWrite = new AtomicReference<>(() -> {});
     private final InMemoryMetadataTable table = new InMemoryMetadataTable() {
         @Override
-        public ReadResult read(ByteString partition, List<RangeQuery> queries) {
+        public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
             shardReadCount.addAndGet(isShard(partition) ? 1 : 0);
             return super.read(partition, queries);
         }
 
         @Override
-        public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+        public synchronized WriteResult write(
+                ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
             if (isShard(partition)) {
                 shardWriteCount.incrementAndGet();
                 beforeShardWrite.getAndSet(() -> {}).run();
