@@ -51,6 +51,7 @@ final class FileReadsApiTest extends FrontendTestBase {
         }
         files.put("a/z/a.b/x", new File("100644", ""));
         files.put("z/a.b/x", new File("100644", ""));
+        files.put("a/q\"\\\t", new File("100644", ""));
         files.put("a/link", new File("120000", "alpha"));
         files.put("a/module", new File("160000", UNKNOWN_ID));
         files.put("binary", new File("100644", "alpha\n\0"));

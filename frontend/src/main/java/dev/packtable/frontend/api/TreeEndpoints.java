@@ -27,18 +27,6 @@ final class TreeEndpoints {
     private static final Pattern LINE_POSITION = Pattern.compile("0[.0-9]*(?::[0-9]{1,18})?");
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record TreeEntryJson(
-            String name,
-            @Nullable String nameBase64,
-            @Nullable String path,
-            @Nullable String pathBase64,
-            String mode,
-            String type,
-            String id,
-            @Nullable Long sizeBytes,
-            @Nullable String lastCommitId) {}
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
     record MatchJson(
             String path,
             @Nullable String pathBase64,
@@ -108,27 +96,16 @@ final class TreeEndpoints {
                 : browser.listDirectory(page.root(), call.getPath(), page.position(), pageSize);
         Map<String, ObjectId> lastCommits =
                 call.getFlag("last_commit") ? findLastCommits(call, browser, page, listing) : Map.of();
-        Predicate<TreeEntry> hasSize = call.getFlag("size") ? TreeEntry::isBlob : _ -> false;
-        browser.prefetchObjects(listing.items().stream()
-                .map(Map.Entry::getValue)
-                .filter(hasSize)
-                .map(TreeEntry::id));
-        page.sendItems(call, "entries", listing, item -> {
-            String path = item.getKey();
-            String name = path.substring(path.lastIndexOf('/') + 1);
-            TreeEntry entry = item.getValue();
-            ObjectId lastCommit = lastCommits.get(name);
-            return new TreeEntryJson(
-                    Latin1Strings.toText(name),
-                    Latin1Strings.toBase64UnlessUtf8(name),
-                    isRecursive ? Latin1Strings.toText(path) : null,
-                    isRecursive ? Latin1Strings.toBase64UnlessUtf8(path) : null,
-                    entry.formatMode(),
-                    Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()),
-                    entry.id().name(),
-                    hasSize.test(entry) ? browser.getObject(entry.id()).getSize() : null,
-                    lastCommit == null ? null : lastCommit.name());
-        });
+        boolean needsSizes = call.getFlag("size");
+        if (needsSizes) {
+            browser.prefetchObjects(listing.items().stream().map(Map.Entry::getValue).filter(TreeEntry::isBlob).map(TreeEntry::id));
+        }
+        page.sendItems(call, "entries", listing, item -> new TreeEntryJson(
+                item.getKey(),
+                isRecursive,
+                item.getValue(),
+                needsSizes && item.getValue().isBlob() ? browser.getObject(item.getValue().id()).getSize() : null,
+                isRecursive ? null : lastCommits.get(item.getKey())));
     }
 
     private static Map<String, ObjectId> findLastCommits(

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.browse;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -124,15 +125,22 @@ public final class RepositoryBrowser {
     }
 
     /** Like {@link #listDirectory}, for the entries of {@code git ls-tree -r} by path. */
+    @SuppressWarnings("ReferenceEquality") // the files of a directory share its node
     public ListingPage<Map.Entry<String, TreeEntry>> listFiles(
             TreeEntry root, String path, String position, int pageSize) {
         FileWalker walker = new FileWalker(this, path, resolveTree(root, path), position);
         List<TreeNode> files = walker.readFiles(pageSize + 1);
         List<Map.Entry<String, TreeEntry>> entries = new ArrayList<>();
+        TreeNode directory = null;
+        String prefix = "";
         for (TreeNode file : files.subList(0, Math.min(files.size(), pageSize))) {
-            entries.add(Map.entry(file.getPath(), file.entry()));
-            RequestMemory.reserveMemory(TreeReader.PATH_OVERHEAD_BYTES
-                    + 2L * entries.getLast().getKey().length());
+            if (file.parent() != directory) {
+                directory = requireNonNull(file.parent());
+                prefix = TreePaths.joinPath(directory.getPath(), "");
+                // The paths of a page can be too long for the heap.
+                reader.reserveWorkingMemory((long) pageSize * (TreeReader.PATH_OVERHEAD_BYTES + prefix.length()));
+            }
+            entries.add(Map.entry(prefix + file.name(), file.entry()));
         }
         return new ListingPage<>(
                 entries, files.size() > pageSize ? files.getLast().getPosition() : walker.getPosition());
