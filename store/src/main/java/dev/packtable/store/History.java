@@ -39,6 +39,9 @@ public interface History {
     /** Like {@link #streamCommits}, but follows every parent of a merge, as {@code --full-history} does. */
     Stream<ObjectId> streamFullHistory(ObjectId tip, ObjectId excluded, String path);
 
+    /** Announces a blame: the caller will read each version that {@link #findLastChange} finds. The newest start to load. */
+    void prefetchVersions(ObjectId tip, String path);
+
     /** Returns the commit of {@code git log -1 TIP -- PATH}, for a path that {@code tip} has. */
     Change findLastChange(ObjectId tip, String path);
 

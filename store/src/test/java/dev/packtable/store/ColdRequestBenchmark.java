@@ -153,6 +153,7 @@ class ColdRequestBenchmark {
     /** Makes the reads of a blame that follows first parents back to the creation of the file. */
     private static void readVersions(Repository repository, ObjectId tip) throws IOException {
         History history = repository.openHistory(repository);
+        history.prefetchVersions(tip, BLAMED_PATH);
         for (ObjectId commit = tip; ; ) {
             History.Change change = history.findLastChange(commit, BLAMED_PATH);
             ObjectId blob = change.version().entry().id();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -33,13 +34,16 @@ import org.jspecify.annotations.Nullable;
 record BrowseQuery(String resource, Parallel.ElementTask<byte[]> check) {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int MAX_LOG_PAGE_SIZE = 200;
+    private static final int BINARY_PROBE_BYTES = 8_000;
 
     static BrowseQuery selectQuery(GeneratedCommit commit, RandomGenerator random) {
-        return switch (random.nextInt(5)) {
+        return switch (random.nextInt(7)) {
             case 0 -> ofCommit(commit);
             case 1 -> ofLog(commit, random.nextInt(1, MAX_LOG_PAGE_SIZE));
             case 2 -> ofTree(commit, random);
             case 3 -> ofDiff(commit);
+            case 4 -> ofFiles(commit);
+            case 5 -> ofGrep(commit, Integer.toString(random.nextInt(100)));
             default -> ofArchive(commit);
         };
     }
@@ -103,6 +107,46 @@ record BrowseQuery(String resource, Parallel.ElementTask<byte[]> check) {
             }
             checkEqual("entries", expected, actual);
         });
+    }
+
+    static BrowseQuery ofFiles(GeneratedCommit commit) {
+        return new BrowseQuery("tree?recursive=true&revision=" + commit.id, body -> {
+            List<String> expected = new ArrayList<>();
+            listBlobIds(commit).forEach((path, id) -> expected.add(path + " " + id));
+            checkFirstPage(JSON.readTree(body), "entries", "id", expected);
+        });
+    }
+
+    static BrowseQuery ofGrep(GeneratedCommit commit, String pattern) {
+        return new BrowseQuery("grep?pattern=" + pattern + "&revision=" + commit.id, body -> {
+            List<String> expected = new ArrayList<>();
+            commit.tree.listFiles().forEach((path, blob) -> {
+                String content = new String(blob.content, US_ASCII);
+                if (content.indexOf(0, 0, Math.min(content.length(), BINARY_PROBE_BYTES)) < 0) {
+                    List<String> lines = List.of(content.split("\n", -1));
+                    IntStream.range(0, lines.size())
+                            .filter(index -> lines.get(index).contains(pattern))
+                            .forEach(index -> expected.add(path + " " + (index + 1)));
+                }
+            });
+            checkFirstPage(JSON.readTree(body), "matches", "line_number", expected);
+        });
+    }
+
+    /** Each of {@code expected} is an item's path and its {@code valueField}. */
+    private static void checkFirstPage(JsonNode page, String itemsField, String valueField, List<String> expected) {
+        List<String> actual = page.path(itemsField)
+                .valueStream()
+                .map(item ->
+                        item.path("path").asText() + " " + item.path(valueField).asText())
+                .toList();
+        boolean isLastPage = !page.path("next_page_token").isTextual();
+        checkEqual(
+                itemsField,
+                isLastPage
+                        ? expected
+                        : expected.stream().limit(Math.max(1, actual.size())).toList(),
+                actual);
     }
 
     /** Applies the diff to the files of the first parent, so that any pairing of renames is accepted. */

@@ -42,6 +42,12 @@ class BrowseQueryTest {
     void treeWithoutEntries() throws IOException {
         assertThat(checkJson(BrowseQuery.ofTree(merge, random), Map.of("entries", List.of())))
                 .isEqualTo(Outcome.CORRUPT_OBJECTS);
+        assertThat(checkJson(BrowseQuery.ofFiles(merge), Map.of("entries", List.of())))
+                .isEqualTo(Outcome.CORRUPT_OBJECTS);
+        assertThat(checkJson(
+                        BrowseQuery.ofGrep(merge, "absent"),
+                        Map.of("matches", List.of(Map.of("path", "a", "line_number", 1)))))
+                .isEqualTo(Outcome.CORRUPT_OBJECTS);
     }
 
     @Test

@@ -13,10 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -98,14 +95,23 @@ final class TreeEndpoints {
                 call.getFlag("last_commit") ? findLastCommits(call, browser, page, listing) : Map.of();
         boolean needsSizes = call.getFlag("size");
         if (needsSizes) {
-            browser.prefetchObjects(listing.items().stream().map(Map.Entry::getValue).filter(TreeEntry::isBlob).map(TreeEntry::id));
+            browser.prefetchObjects(listing.items().stream()
+                    .map(Map.Entry::getValue)
+                    .filter(TreeEntry::isBlob)
+                    .map(TreeEntry::id));
         }
-        page.sendItems(call, "entries", listing, item -> new TreeEntryJson(
-                item.getKey(),
-                isRecursive,
-                item.getValue(),
-                needsSizes && item.getValue().isBlob() ? browser.getObject(item.getValue().id()).getSize() : null,
-                isRecursive ? null : lastCommits.get(item.getKey())));
+        page.sendItems(
+                call,
+                "entries",
+                listing,
+                item -> new TreeEntryJson(
+                        item.getKey(),
+                        isRecursive,
+                        item.getValue(),
+                        needsSizes && item.getValue().isBlob()
+                                ? browser.getObject(item.getValue().id()).getSize()
+                                : null,
+                        isRecursive ? null : lastCommits.get(item.getKey())));
     }
 
     private static Map<String, ObjectId> findLastCommits(

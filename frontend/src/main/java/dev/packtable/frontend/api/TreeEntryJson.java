@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param path a byte string, which is only a name unless {@code isRecursive} holds
  */
 @JsonSerialize(using = TreeEntryJson.Serializer.class)
-record TreeEntryJson(String path, boolean isRecursive, TreeEntry entry, @Nullable Long sizeBytes, @Nullable ObjectId lastCommitId) {
+record TreeEntryJson(
+        String path,
+        boolean isRecursive,
+        TreeEntry entry,
+        @Nullable Long sizeBytes,
+        @Nullable ObjectId lastCommitId) {
     static final class Serializer extends JsonSerializer<TreeEntryJson> {
         private static final SerializableString NAME = new SerializedString("name");
         private static final SerializableString PATH = new SerializedString("path");
@@ -34,7 +39,8 @@ record TreeEntryJson(String path, boolean isRecursive, TreeEntry entry, @Nullabl
         private static final Map<Integer, SerializableString> FIELDS_BY_MODE = new ConcurrentHashMap<>();
 
         @Override
-        public void serialize(TreeEntryJson item, JsonGenerator output, SerializerProvider provider) throws IOException {
+        public void serialize(TreeEntryJson item, JsonGenerator output, SerializerProvider provider)
+                throws IOException {
             byte[] path = item.path.getBytes(ISO_8859_1);
             output.writeStartObject();
             writeBytesField(output, NAME, path, item.path.lastIndexOf('/') + 1);
@@ -57,10 +63,13 @@ record TreeEntryJson(String path, boolean isRecursive, TreeEntry entry, @Nullabl
 
         private static SerializableString formatModeFields(TreeEntry entry) {
             return new SerializedString(",\"mode\":\"%s\",\"type\":\"%s\""
-                    .formatted(entry.formatMode(), Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType())));
+                    .formatted(
+                            entry.formatMode(),
+                            Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType())));
         }
 
-        private static void writeBytesField(JsonGenerator output, SerializableString field, byte[] bytes, int start) throws IOException {
+        private static void writeBytesField(JsonGenerator output, SerializableString field, byte[] bytes, int start)
+                throws IOException {
             boolean isPlainAscii = true;
             for (int i = start; i < bytes.length; i++) {
                 isPlainAscii &= bytes[i] >= ' ' && bytes[i] != '"' && bytes[i] != '\\';

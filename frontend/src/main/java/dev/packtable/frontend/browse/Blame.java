@@ -57,6 +57,11 @@ public final class Blame {
     /** For each line of the file, its index in the version of its current suspect. */
     private int[] suspectLines = {};
 
+    /** The version of one suspect's parent is mostly that of the next suspect. */
+    private ObjectId lastBlobId = ObjectId.zeroId();
+
+    private RawText lastText = RawText.EMPTY_TEXT;
+
     public Blame(RepositoryBrowser browser) {
         this.browser = browser;
         reader = browser.getReader();
@@ -64,6 +69,7 @@ public final class Blame {
     }
 
     public List<Range> computeRanges(RevCommit commit, String path) throws IOException {
+        browser.getHistory().prefetchVersions(commit, path);
         int lineCount = readText(browser.resolveBlob(commit, path)).size();
         RequestMemory.reserveMemory((long) LINE_OVERHEAD_BYTES * lineCount);
         suspectLines = IntStream.range(0, lineCount).toArray();
@@ -169,13 +175,18 @@ public final class Blame {
     }
 
     private RawText readText(ObjectId blobId) {
+        if (blobId.equals(lastBlobId)) {
+            return lastText;
+        }
         GitObject blob = reader.getObject(blobId);
         if (blob.getSize() > MAX_FILE_BYTES) {
             throw new ProblemException(
                     Problem.CONTENT_TOO_LARGE,
                     "a version of the file exceeds the blame limit of " + MAX_FILE_BYTES + " bytes");
         }
-        return differ.readText(blob);
+        lastText = differ.readText(blob);
+        lastBlobId = blobId;
+        return lastText;
     }
 
     /** Returns, for each line of the new text, its index in the old one, or -1 if it is changed. */

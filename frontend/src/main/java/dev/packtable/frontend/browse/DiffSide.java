@@ -1,17 +1,13 @@
 package dev.packtable.frontend.browse;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.util.RawParseUtils;
 
 /**
  * One text of a comparison, and which of its lines are changed. Many diffs are equally short. The steps here, before and
@@ -25,16 +21,14 @@ final class DiffSide {
     private final int[] lineIds;
     private final BitSet changed = new BitSet();
 
-    /** Equal lines get the same ID from {@code getLineId}, which both sides share. */
-    DiffSide(RawText text, ToIntFunction<String> getLineId) {
+    /** All zero, except within {@link #selectCandidates}. */
+    private final int[] otherCountsById;
+
+    /** Equal lines of both sides have the same ID, which is below {@code idCount}. */
+    DiffSide(RawText text, int[] lineIds, int idCount) {
         this.text = text;
-        lineIds = new int[text.size()];
-        byte[] content = text.getRawContent();
-        for (int line = 0, start = 0; line < lineIds.length; line++) {
-            int end = RawParseUtils.nextLF(content, start);
-            lineIds[line] = getLineId.applyAsInt(new String(content, start, end - start, ISO_8859_1));
-            start = end;
-        }
+        this.lineIds = lineIds;
+        otherCountsById = new int[idCount];
     }
 
     int getLineCount() {
@@ -78,17 +72,25 @@ final class DiffSide {
         Edit trimmed = trimCommonLines(region, other);
         int start = trimmed.getBeginA();
         int end = trimmed.getEndA();
-        Int2IntOpenHashMap countsById = new Int2IntOpenHashMap();
-        Arrays.stream(other.lineIds, region.getBeginB(), region.getEndB()).forEach(id -> countsById.addTo(id, 1));
-        int[] matchCounts = Arrays.stream(lineIds, start, end).map(countsById).toArray();
+        for (int line = region.getBeginB(); line < region.getEndB(); line++) {
+            otherCountsById[other.lineIds[line]]++;
+        }
+        int[] matchCounts = new int[end - start];
+        Arrays.setAll(matchCounts, i -> otherCountsById[lineIds[start + i]]);
+        for (int line = region.getBeginB(); line < region.getEndB(); line++) {
+            otherCountsById[other.lineIds[line]] = 0;
+        }
         int frequentCount = Math.min(MAX_FREQUENT_MATCH_COUNT, MyersSearch.estimateSquareRoot(region.getLengthA()));
+        IntList candidates = new IntArrayList(matchCounts.length);
         for (int i = 0; i < matchCounts.length; i++) {
             if (matchCounts[i] == 0
                     || (matchCounts[i] >= frequentCount && isAmongUnmatched(matchCounts, i, frequentCount))) {
                 changed.set(start + i);
+            } else {
+                candidates.add(start + i);
             }
         }
-        return IntStream.range(start, end).filter(line -> !changed.get(line)).toArray();
+        return candidates.toIntArray();
     }
 
     /**

@@ -8,10 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.DiffAlgorithm;
 import org.eclipse.jgit.diff.Edit;
@@ -33,7 +30,6 @@ final class LineDiffer {
     private static final long MAX_REQUEST_COMPARISON_COUNT = 10 * MAX_FILE_COMPARISON_COUNT;
     private static final int COMPARISONS_PER_CANCELLATION_CHECK = 1 << 14;
     private static final int LINE_OVERHEAD_BYTES = 16;
-    private static final int DISTINCT_LINE_OVERHEAD_BYTES = 100;
     private static final int BINARY_PROBE_BYTES = 8_000;
 
     /** The options that git uses for each purpose. */
@@ -124,18 +120,13 @@ final class LineDiffer {
 
     private EditList computeEdits(RawText oldText, RawText newText, Purpose purpose) {
         comparisonLimit = Math.min(MAX_REQUEST_COMPARISON_COUNT, comparisonCount + MAX_FILE_COMPARISON_COUNT);
-        Map<String, Integer> lineIds = new HashMap<>();
-        ToIntFunction<String> getLineId =
-                line -> lineIds.computeIfAbsent(ignoresWhitespace ? removeWhitespace(line) : line, _ -> {
-                    reader.reserveWorkingMemory((long) DISTINCT_LINE_OVERHEAD_BYTES * lineIds.size());
-                    return lineIds.size();
-                });
         reader.reserveWorkingMemory((long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
-        DiffSide oldSide = new DiffSide(oldText, getLineId);
-        DiffSide newSide = new DiffSide(newText, getLineId);
+        LineInterner lines = new LineInterner(oldText, newText, ignoresWhitespace, reader);
+        DiffSide oldSide = new DiffSide(oldText, lines.getOldIds(), lines.getIdCount());
+        DiffSide newSide = new DiffSide(newText, lines.getNewIds(), lines.getIdCount());
         if (purpose == Purpose.MERGE) {
             // Where all common lines are frequent, git falls back to the Myers algorithm.
-            new HistogramSearch(oldSide, newSide, lineIds.size(), this::recordComparisons)
+            new HistogramSearch(oldSide, newSide, lines.getIdCount(), this::recordComparisons)
                     .findEdits()
                     .forEach(edit -> markMyersChanges(oldSide, newSide, edit));
             // A run that has moved can face equal lines, so git compares it again.
@@ -162,17 +153,6 @@ final class LineDiffer {
     /** For git, a form feed and a vertical tab are not whitespace. */
     static boolean isWhitespace(int character) {
         return character == ' ' || character == '\t' || character == '\r' || character == '\n';
-    }
-
-    private static String removeWhitespace(String line) {
-        StringBuilder rest = new StringBuilder(line.length());
-        for (int i = 0; i < line.length(); i++) {
-            char character = line.charAt(i);
-            if (!isWhitespace(character)) {
-                rest.append(character);
-            }
-        }
-        return rest.toString();
     }
 
     private void recordComparisons(int count) {

@@ -16,7 +16,6 @@ import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
-import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -193,7 +193,7 @@ final class TreeReader {
         private long queuedBytes;
 
         Comparison(List<PathChange> roots) {
-            roots.reversed().forEach(this::addFirst);
+            roots.forEach(root -> queue.add(reserveEntry(root)));
         }
 
         @Override
@@ -220,18 +220,21 @@ final class TreeReader {
             prefetchTrees(batch.stream()
                     .filter(QueuedChange::needsExpansion)
                     .flatMap(queued -> queued.change().streamEntries()));
-            for (QueuedChange queued : batch.reversed()) {
+            // The store loads ahead in the order of the prefetch.
+            List<QueuedChange> expanded = new ArrayList<>();
+            for (QueuedChange queued : batch) {
+                expanded.add(new QueuedChange(queued.change(), false));
                 if (queued.needsExpansion()) {
-                    compareChildren(queued.change()).reversed().forEach(this::addFirst);
+                    compareChildren(queued.change()).forEach(child -> expanded.add(reserveEntry(child)));
                 }
-                queue.addFirst(new QueuedChange(queued.change(), false));
             }
+            expanded.reversed().forEach(queue::addFirst);
         }
 
-        private void addFirst(PathChange change) {
+        private QueuedChange reserveEntry(PathChange change) {
             queuedBytes += change.getSizeBytes();
             reader.reserveWorkingMemory(queuedBytes);
-            queue.addFirst(new QueuedChange(change, change.isDirectory()));
+            return new QueuedChange(change, change.isDirectory());
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.packtable.frontend.browse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -54,6 +55,9 @@ final class HistogramSearchTest {
     }
 
     private static DiffSide createSide(RawText text) {
-        return new DiffSide(text, line -> Integer.parseInt(line.strip()));
+        int[] lineIds = IntStream.range(0, text.size())
+                .map(line -> Integer.parseInt(text.getString(line)))
+                .toArray();
+        return new DiffSide(text, lineIds, Arrays.stream(lineIds).max().orElse(0) + 1);
     }
 }

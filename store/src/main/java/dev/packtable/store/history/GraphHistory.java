@@ -11,6 +11,7 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -46,14 +47,14 @@ public final class GraphHistory implements History {
     private final Map<String, Int2ObjectMap<Change>> lastChanges = new HashMap<>();
 
     /** The first of {@code members} is the repository itself. */
-    public GraphHistory(List<RepositoryState> members) {
+    public GraphHistory(StoreRuntime runtime, List<RepositoryState> members) {
         this.members = members;
         // Only the manifest that was read last lists the segments of every member's refs.
         loader = members.stream()
                 .map(RepositoryState::getLoader)
                 .max(Comparator.comparingLong(read -> read.getManifest().getVersion()))
                 .orElseThrow();
-        reader = new HistoryReader(loader, members);
+        reader = new HistoryReader(loader, runtime, members);
     }
 
     @Override
@@ -103,10 +104,13 @@ public final class GraphHistory implements History {
     }
 
     @Override
+    public void prefetchVersions(ObjectId tip, String path) {
+        reader.prefetchVersions(tip, path);
+    }
+
+    @Override
     public Change findLastChange(ObjectId tip, String path) {
         Int2ObjectMap<Change> known = lastChanges.computeIfAbsent(path, _ -> new Int2ObjectOpenHashMap<>());
-        // A blame reads the versions that this finds.
-        reader.includeBlobs();
         IntList passedCommits = new IntArrayList();
         PathCursor cursor = PathCursor.open(reader, reader.getCommit(tip), path);
         while (!known.containsKey(cursor.getCommit().getNumber())) {

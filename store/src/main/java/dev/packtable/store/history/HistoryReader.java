@@ -11,6 +11,7 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import java.util.Collection;
@@ -28,10 +29,10 @@ final class HistoryReader {
     private final HistoryWindow window;
     private boolean hasRecentSegments;
 
-    HistoryReader(ObjectLoader loader, List<RepositoryState> members) {
+    HistoryReader(ObjectLoader loader, StoreRuntime runtime, List<RepositoryState> members) {
         this.loader = loader;
         this.members = members;
-        window = new HistoryWindow(loader, this::isReachable);
+        window = new HistoryWindow(loader, runtime, this::isReachable);
     }
 
     boolean isReachable(int number) {
@@ -43,22 +44,26 @@ final class HistoryReader {
         return new Graph(loader).getNode(number);
     }
 
-    /** See {@link HistoryWindow#includeBlobs}. */
-    void includeBlobs() {
-        window.includeBlobs();
+    /** See {@link HistoryWindow#prefetchVersions}. */
+    void prefetchVersions(ObjectId tip, String path) {
+        window.prefetchVersions(findCommitNumber(tip), path);
     }
 
     /** See {@link HistoryWindow#recordStep}. */
-    void recordStep(GraphNode commit, String path) {
-        window.recordStep(commit.getNumber(), path);
+    void recordStep(int commit, String path) {
+        window.recordStep(commit, path);
     }
 
     GraphNode getCommit(ObjectId id) {
+        return getCommit(findCommitNumber(id));
+    }
+
+    private int findCommitNumber(ObjectId id) {
         NumberedObject commit = findObjects(List.of(id.copy())).get(id);
         if (commit == null || commit.type() != OBJ_COMMIT) {
             throw new InvalidRequestException("commit " + id.name() + " not found");
         }
-        return getCommit(commit.number());
+        return commit.number();
     }
 
     /** Returns the ID of a commit that the caller is about to look up again, which then reads no index. */

@@ -59,7 +59,7 @@ final class PathCursor {
     }
 
     PathCursor moveToParent(int index) {
-        reader.recordStep(commit, path);
+        reader.recordStep(commit.getParents(index), path);
         GraphNode parent = reader.getCommit(commit.getParents(index));
         boolean isUnchanged = levels.isEmpty()
                 || parent.getRoot() == commit.getRoot()

@@ -249,7 +249,7 @@ record TableRepository(
 
     @Override
     public History openHistory(Repository source) {
-        return new GraphHistory(List.of(state, getSourceState(source)));
+        return new GraphHistory(services.runtime(), List.of(state, getSourceState(source)));
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.packtable.store.RepositoryStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.eclipse.jgit.lib.ObjectId;
@@ -56,7 +57,9 @@ final class ReadOperation extends Operation {
                 ModelObject.listIds(graph.listObjects(tip.closure.subtract(excluded.closure)).reversed().stream()
                         .filter(ModelObject::isCommit)
                         .toList());
+        checkRefsByDate(history, snapshot);
         try {
+            history.prefetchVersions(tip.id, "");
             checkInvariant(
                     history.countCommits(tip.id, excluded.id) == expected.size()
                             && history.streamCommits(tip.id, excluded.id, "")
@@ -71,6 +74,19 @@ final class ReadOperation extends Operation {
                 throw e;
             }
         }
+    }
+
+    /** A commit with a higher index has a later date. */
+    private void checkRefsByDate(History history, Snapshot snapshot) {
+        List<String> expected = snapshot.state().refs().entrySet().stream()
+                .sorted(Comparator.comparingInt(ref ->
+                        ref.getValue().peelTags().isCommit() ? -ref.getValue().peelTags().index : 1))
+                .map(Map.Entry::getKey)
+                .toList();
+        List<String> actual = history.listRefsByDate("", /* includesHidden= */ true, null, expected.size() + 1).stream()
+                .map(dated -> dated.ref().name())
+                .toList();
+        checkInvariant(actual.equals(expected), "%s sorts its refs as %s, expected %s", name, actual, expected);
     }
 
     private void checkObjects(Snapshot snapshot) throws IOException {
