@@ -92,7 +92,7 @@ public final class Grep {
                 }
             }
             RequestMemory.releaseMemory((long) FILE_OVERHEAD_BYTES * files.size());
-            if (files.size() < batchSize) {
+            if (files.size() < batchSize || exceedsSearchLimit()) {
                 return new ListingPage<>(page, walker.getPosition());
             }
         }
@@ -130,7 +130,7 @@ public final class Grep {
                 List<Candidate> slice =
                         candidates.subList(start, Math.min(candidates.size(), start + SLICE_FILE_COUNT));
                 // The slices before this one have started, so they have what fills the page.
-                if (index > 0 && isFull(foundCount.get(), foundBytes.get())) {
+                if (index > 0 && (isFull(foundCount.get(), foundBytes.get()) || exceedsSearchLimit())) {
                     results[index] =
                             new SliceResult(List.of(), slice.getFirst().file().getPosition());
                 } else {
@@ -148,7 +148,7 @@ public final class Grep {
         AtomicLong sliceBytes = new AtomicLong();
         for (Candidate candidate : slice) {
             TreeNode file = candidate.file();
-            if (searchedBytes.get() >= MAX_SEARCHED_BYTES && candidate != slice.getFirst()) {
+            if (exceedsSearchLimit() && candidate != slice.getFirst()) {
                 return new SliceResult(matches, file.getPosition());
             }
             GitObject blob = requireNonNull(blobs.get(file.entry().id()), "a file's blob is missing; run verify");
@@ -171,6 +171,10 @@ public final class Grep {
                             new NgramFilter.Key(file.entry().id()), filter));
         }
         return new SliceResult(matches, null);
+    }
+
+    private boolean exceedsSearchLimit() {
+        return searchedBytes.get() >= MAX_SEARCHED_BYTES;
     }
 
     /** One match past {@code pageSize} shows that there is a next page. */
