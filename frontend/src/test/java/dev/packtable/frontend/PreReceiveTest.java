@@ -233,6 +233,27 @@ final class PreReceiveTest extends FrontendTestBase {
     }
 
     @Test
+    void tokenListsSearchesAndBatchesPushedFiles() throws Exception {
+        String newId = commitFile("src/file", "pushed");
+        List<String> paths = new CopyOnWriteArrayList<>();
+        inspection = () -> {
+            for (String query : List.of("tree?recursive=true", "grep?pattern=pushed")) {
+                paths.addAll(frontend.callApi(getObjectToken(), "GET", APP + "/-/" + query + "&revision=" + newId, "")
+                        .getJson()
+                        .findValuesAsText("path"));
+            }
+            String body = "{'files':[{'revision':'" + newId + "','path':'src/file'}]}";
+            return paths.addAll(frontend.callApi(getObjectToken(), "POST", APP + "/-/batch", body)
+                    .getJson()
+                    .findValuesAsText("path"));
+        };
+
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+
+        assertThat(paths).containsExactly("README", "src/file", "src/file", "src/file");
+    }
+
+    @Test
     void tokenReadsInParallel() throws Exception {
         List<String> answers = new CopyOnWriteArrayList<>();
         Callable<Boolean> read = () -> answers.add(readFile(getObjectToken(), tipId, "README"));

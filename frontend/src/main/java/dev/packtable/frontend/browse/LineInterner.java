@@ -83,7 +83,7 @@ final class LineInterner implements IntHash.Strategy {
     /** The map marks its free slots with the key 0. */
     @Override
     public boolean equals(int first, int second) {
-        return first == 0 || second == 0
+        return (first == 0 || second == 0)
                 ? first == second
                 : Arrays.equals(
                         content,
