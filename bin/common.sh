@@ -94,7 +94,7 @@ exec_java() {
   # The JVM encodes file names and git's arguments in the locale's charset, which is ASCII under cron.
   export LC_ALL=C.UTF-8
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-    --add-opens=java.base/java.lang=ALL-UNNAMED \
+    --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.security.provider=ALL-UNNAMED \
     -Djava.library.path="$PACKTABLE_LIB/native" -Dpacktable.home="$PACKTABLE_HOME" \
     -cp "$PACKTABLE_LIB/$module/*" "$@"
 }

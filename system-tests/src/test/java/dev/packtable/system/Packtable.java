@@ -22,6 +22,7 @@ final class Packtable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                "--add-opens=java.base/sun.security.provider=ALL-UNNAMED",
                 "-Djava.library.path=" + Path.of("../cli/target/native").toAbsolutePath(),
                 Main.class.getName()));
         Stream.of(arguments).map(Object::toString).forEach(command::add);

@@ -50,6 +50,7 @@ final class NodeProcesses {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                "--add-opens=java.base/sun.security.provider=ALL-UNNAMED",
                 "-Djava.library.path=" + System.getProperty("java.library.path")));
         command.addAll(jvmOptions);
         command.addAll(List.of(

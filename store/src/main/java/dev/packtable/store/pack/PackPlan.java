@@ -130,6 +130,10 @@ final class PackPlan {
         return selections.values().stream().flatMap(List::stream).toList();
     }
 
+    SequencedMap<SegmentEntry, List<ChunkSelection>> getSelectionsBySegment() {
+        return selections;
+    }
+
     PackOffsets createOffsets() {
         return new PackOffsets(
                 selected,

@@ -1,6 +1,5 @@
 package dev.packtable.store.pack;
 
-import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.PackHeader;
@@ -49,13 +48,18 @@ final class PackStreamer implements PackResponse {
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
-        MessageDigest digest = Codecs.createDigest("SHA-1");
-        OutputStream hashedOutput = new HashingOutputStream(output, digest);
-        hashedOutput.write(PackHeader.of(getObjectCount()).encode());
-        SectionWriter entries = new SectionWriter(services, plan);
-        ByteString trailer = !trailers.runtime().exceeds(Threshold.UNCACHED_TRAILER_OBJECT_COUNT, getObjectCount())
-                ? TrailerCache.writeAndHash(digest, entries, output)
-                : trailers.writeLastSection(plan.computeFingerprint(), getEstimatedBytes(), digest, entries, output);
-        output.write(trailer.toByteArray());
+        if (services.runtime().exceeds(Threshold.UNCACHED_TRAILER_OBJECT_COUNT, getObjectCount())) {
+            output.write(trailers.writeContent(
+                    this::writeContent, PackPrefix.listPrefixes(plan), getEstimatedBytes(), output));
+        } else {
+            MessageDigest digest = Codecs.createDigest("SHA-1");
+            writeContent(new HashingOutputStream(output, digest), _ -> {});
+            output.write(digest.digest());
+        }
+    }
+
+    private void writeContent(OutputStream output, PackPrefix.Listener listener) throws IOException {
+        output.write(PackHeader.of(getObjectCount()).encode());
+        new SectionWriter(services, plan, listener).writeTo(output);
     }
 }

@@ -18,7 +18,7 @@ import java.util.Queue;
 import java.util.stream.Stream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
-record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCache.Section {
+record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener listener) {
     /** Scanning the keys of this much cache costs less than reading one byte from storage. */
     private static final int SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE = 64;
 
@@ -28,26 +28,27 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
     /** Consecutive chunks. They may be loading already, or be loaded one by one as the iterator advances. */
     private record Batch(long storedBytes, Iterable<LoadedChunk> chunks) {}
 
-    @Override
-    public void writeTo(OutputStream output) throws IOException {
+    void writeTo(OutputStream output) throws IOException {
         evictObsoleteChunks();
         PackOutput pack = new PackOutput(output, plan);
-        PackPlan currentPlan = plan;
+        SectionWriter writer = this;
         long lastFailurePosition = -1;
         while (true) {
             try {
-                new SectionWriter(services, currentPlan).writeEntries(pack);
-                pack.flush();
-                return;
+                writer.writeEntries(pack);
+                break;
             } catch (UnavailableException e) {
                 if (pack.getPosition() == lastFailurePosition) {
                     throw e;
                 }
                 lastFailurePosition = pack.getPosition();
-                currentPlan = Relocation.planRemainder(services.runtime(), currentPlan, pack, e);
-                pack.replacePlan(currentPlan);
+                PackPlan remainder = Relocation.planRemainder(services.runtime(), writer.plan(), pack, e);
+                pack.replacePlan(remainder);
+                writer = new SectionWriter(services, remainder, _ -> {});
             }
         }
+        pack.flush();
+        writer.listener().handlePrefixEnd(PackPrefix.WHOLE_PACK);
     }
 
     /**
@@ -59,7 +60,9 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
         for (boolean isFirstPass = true; !remaining.isEmpty(); isFirstPass = false) {
             long startPosition = output.getPosition();
             EntryReencoder reencoder = new EntryReencoder(services, plan, output, isFirstPass);
-            remaining = writePass(remaining, output, reencoder);
+            Pass pass = new Pass(reencoder, isFirstPass ? listener : _ -> {});
+            writePass(remaining, output, pass);
+            remaining = pass.deferred;
             reencoder.writeEntries();
             remaining.removeIf(selection -> selection.entries().isEmpty());
             if (output.getPosition() == startPosition && !isFirstPass) {
@@ -69,10 +72,7 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
         }
     }
 
-    /** Returns the deferred entries. */
-    private List<ChunkSelection> writePass(List<ChunkSelection> selections, PackOutput output, EntryReencoder reencoder)
-            throws IOException {
-        List<ChunkSelection> deferred = new ArrayList<>();
+    private void writePass(List<ChunkSelection> selections, PackOutput output, Pass pass) throws IOException {
         Queue<Batch> pending = new ArrayDeque<>();
         long pendingBytes = 0;
         for (List<ChunkSelection> batch : getStrategy().splitIntoBatches(selections)) {
@@ -84,15 +84,14 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
                     || (pending.size() > 1
                             && pendingBytes + storedBytes > getStrategy().getWindowBytes())) {
                 pendingBytes -= pending.element().storedBytes();
-                writeChunks(pending.remove(), deferred, reencoder);
+                pass.writeChunks(pending.remove());
             }
             pending.add(new Batch(storedBytes, startLoading(batch, /* isNext= */ pending.isEmpty(), output)));
             pendingBytes += storedBytes;
         }
         while (!pending.isEmpty()) {
-            writeChunks(pending.remove(), deferred, reencoder);
+            pass.writeChunks(pending.remove());
         }
-        return deferred;
     }
 
     private Iterable<LoadedChunk> startLoading(List<ChunkSelection> batch, boolean isNext, PackOutput output) {
@@ -179,22 +178,34 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
         return chunks;
     }
 
-    private static void writeChunks(Batch batch, List<ChunkSelection> deferred, EntryReencoder reencoder)
-            throws IOException {
-        for (LoadedChunk chunk : batch.chunks()) {
-            ChunkSelection unwritten = chunk.slicer().writeEntries(reencoder);
-            chunk.leases().forEach(ChunkLease::close);
-            if (!unwritten.entries().isEmpty()) {
-                deferred.add(unwritten);
-            }
-        }
-    }
-
     private ReadStrategy getStrategy() {
         return plan.getReadStrategy();
     }
 
     private StoreRuntime getRuntime() {
         return services.runtime();
+    }
+
+    private static final class Pass {
+        private final EntryReencoder reencoder;
+        private final PackPrefix.Listener listener;
+        private final List<ChunkSelection> deferred = new ArrayList<>();
+        private int writtenChunkCount;
+
+        Pass(EntryReencoder reencoder, PackPrefix.Listener listener) {
+            this.reencoder = reencoder;
+            this.listener = listener;
+        }
+
+        void writeChunks(Batch batch) throws IOException {
+            for (LoadedChunk chunk : batch.chunks()) {
+                ChunkSelection unwritten = chunk.slicer().writeEntries(reencoder);
+                chunk.leases().forEach(ChunkLease::close);
+                if (!unwritten.entries().isEmpty()) {
+                    deferred.add(unwritten);
+                }
+                listener.handlePrefixEnd(++writtenChunkCount);
+            }
+        }
     }
 }

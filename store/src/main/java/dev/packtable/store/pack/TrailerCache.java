@@ -7,103 +7,129 @@ import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers pack trailers, whose SHA-1 is the largest cost of a warm clone. Thread-safe.
+ * Remembers the state of SHA-1 after the prefixes of packs, since the trailer is the largest cost of a warm clone. Thread-safe.
  *
- * <p>A repeated request rarely reaches the same front end, so the trailers of large packs are also shared through a fixed
- * number of metadata cells. Another release or zlib can encode the same plan differently, so a trailer is used only if the
- * pack's CRC-32C matches too.
+ * <p>A similar request rarely reaches the same front end, so the checkpoints of large packs are also shared through a fixed
+ * number of metadata cells. Another release or zlib can encode the same plan differently, so a checkpoint is used only if the
+ * prefix's size and CRC-32C match too. See journal/pack-checkpoints.md.
  */
 public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRuntime runtime, Duration gracePeriod) {
     private static final int PARTITION_COUNT = 16;
+    private static final int SLOTS_PER_PARTITION = 4096;
     private static final int REPLAY_TIMEOUTS_PER_GRACE_PERIOD = 4;
     private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
 
-    /** Consecutive bytes of a pack. They can be written more than once. */
-    interface Section {
-        void writeTo(OutputStream output) throws IOException;
+    /** A pack without its trailer. It can be written more than once. */
+    interface Content {
+        void writeTo(OutputStream output, PackPrefix.Listener listener) throws IOException;
     }
 
-    /** Like {@link #writeLastSection}, but always hashes. */
-    static ByteString writeAndHash(MessageDigest digest, Section section, OutputStream output) throws IOException {
-        section.writeTo(new HashingOutputStream(output, digest));
-        return ByteString.copyFrom(digest.digest());
-    }
-
-    /** Writes {@code section}, and returns the pack's trailer. {@code digest} has hashed all earlier bytes. */
-    ByteString writeLastSection(
-            ByteString fingerprint, long estimatedBytes, MessageDigest digest, Section section, OutputStream output)
+    /** Writes {@code content}, and returns its trailer. {@code prefixes} must be in ascending order. */
+    byte[] writeContent(Content content, List<PackPrefix> prefixes, long estimatedBytes, OutputStream output)
             throws IOException {
-        boolean isShared = runtime.exceeds(Threshold.UNSHARED_TRAILER_PACK_BYTES, estimatedBytes);
-        Key key = new Key(fingerprint);
-        TrailerRecord known = cache.getIfPresent(key);
-        if (known == null && isShared) {
-            known = readShared(key);
+        boolean isShared = runtime.exceeds(Threshold.UNSHARED_TRAILER_PACK_BYTES, estimatedBytes)
+                && metadata.isEnabled(ClusterVersion.V4);
+        List<Key> keys =
+                prefixes.stream().map(prefix -> new Key(prefix.fingerprint())).toList();
+        PackHasher hasher = new PackHasher(
+                runtime,
+                output,
+                content,
+                findLastCheckpoint(keys, isShared),
+                gracePeriod.dividedBy(REPLAY_TIMEOUTS_PER_GRACE_PERIOD));
+        Map<Integer, ByteString> fingerprints = new HashMap<>();
+        prefixes.forEach(prefix -> fingerprints.put(prefix.chunkCount(), prefix.fingerprint()));
+        content.writeTo(hasher, chunkCount -> {
+            ByteString fingerprint = fingerprints.get(chunkCount);
+            if (fingerprint != null) {
+                hasher.endPrefix(fingerprint);
+            }
+        });
+        byte[] trailer = hasher.computeTrailer();
+
+        List<TrailerRecord> checkpoints = hasher.listNewCheckpoints();
+        checkpoints.forEach(checkpoint -> cache.put(new Key(checkpoint.getFingerprint()), checkpoint));
+        if (isShared && !checkpoints.isEmpty()) {
+            writeShared(keys.getFirst().getPartition(), checkpoints);
         }
-        CRC32C checksum = new CRC32C();
-        OutputStream checkedOutput = new CheckedOutputStream(output, checksum);
-        ByteString trailer;
-        if (known == null) {
-            trailer = writeAndHash(digest, section, checkedOutput);
-        } else {
-            Duration replayTimeout = gracePeriod.dividedBy(REPLAY_TIMEOUTS_PER_GRACE_PERIOD);
-            DeferredHasher hasher =
-                    new DeferredHasher(runtime, checkedOutput, checksum, digest, section, replayTimeout);
-            section.writeTo(hasher);
-            trailer = known.getCrc32C() == (int) checksum.getValue() ? known.getTrailer() : hasher.computeTrailer();
-        }
-        TrailerRecord record = TrailerRecord.newBuilder()
-                .setFingerprint(fingerprint)
-                .setCrc32C((int) checksum.getValue())
-                .setTrailer(trailer)
-                .build();
-        cache.put(key, record);
-        if (known == null && isShared) {
-            writeShared(key, record);
-        }
-        runtime.getMetrics()
-                .counter("packtable.trailer.lookups", "result", Objects.equals(record, known) ? "hit" : "miss")
-                .increment();
+        recordMetrics(hasher);
         return trailer;
     }
 
-    /** A failed or slow read is a miss, so that a running clone needs no metadata quorum. */
-    private @Nullable TrailerRecord readShared(Key key) {
-        var read = Tasks.startIo(runtime, () -> metadata.readCell(key.getPartition(), key.getSlot()));
+    private @Nullable TrailerRecord findLastCheckpoint(List<Key> keys, boolean isShared) {
+        int localIndex = keys.size() - 1;
+        while (localIndex >= 0 && !cache.contains(keys.get(localIndex))) {
+            localIndex--;
+        }
+        List<Key> laterKeys = keys.subList(localIndex + 1, keys.size());
+        TrailerRecord shared =
+                isShared && !laterKeys.isEmpty() ? readShared(keys.getFirst().getPartition(), laterKeys) : null;
+        if (shared != null) {
+            cache.put(new Key(shared.getFingerprint()), shared);
+            return shared;
+        }
+        return localIndex < 0 ? null : cache.getIfPresent(keys.get(localIndex));
+    }
+
+    /** Returns the checkpoint of the last key that has one. A failed or slow read is a miss, so a running clone needs no quorum. */
+    private @Nullable TrailerRecord readShared(ByteString partition, List<Key> keys) {
+        List<RangeQuery> queries =
+                keys.stream().map(key -> RangeQuery.ofKey(key.getSlot())).toList();
+        var read = Tasks.startIo(runtime, () -> metadata.read(partition, queries));
         if (!Tasks.awaitCompletion(runtime, read, SHARED_READ_TIMEOUT) || read.isCompletedExceptionally()) {
             return null;
         }
-        return read.resultNow()
-                .map(cell -> Codecs.parseRecord(TrailerRecord.parser(), cell.value()))
-                .filter(record -> record.getFingerprint().equals(key.fingerprint()))
-                .orElse(null);
+        for (int i = keys.size() - 1; i >= 0; i--) {
+            TrailerRecord checkpoint = read.resultNow()
+                    .findFirst(i)
+                    .map(cell -> Codecs.parseRecord(TrailerRecord.parser(), cell.value()))
+                    .orElse(TrailerRecord.getDefaultInstance());
+            if (checkpoint.getFingerprint().equals(keys.get(i).fingerprint())) {
+                return checkpoint;
+            }
+        }
+        return null;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // a lost write only causes a later miss
-    private void writeShared(Key key, TrailerRecord record) {
-        List<Mutation> put = List.of(new Mutation.Put(key.getSlot(), record.toByteString()));
-        Tasks.startIo(runtime, () -> metadata.write(key.getPartition(), List.of(), put));
+    private void writeShared(ByteString partition, List<TrailerRecord> checkpoints) {
+        List<Mutation> puts = checkpoints.stream()
+                .<Mutation>map(checkpoint ->
+                        new Mutation.Put(new Key(checkpoint.getFingerprint()).getSlot(), checkpoint.toByteString()))
+                .toList();
+        Tasks.startIo(runtime, () -> metadata.write(partition, List.of(), puts));
+    }
+
+    private void recordMetrics(PackHasher hasher) {
+        var metrics = runtime.getMetrics();
+        metrics.counter("packtable.trailer.bytes", "result", "hit").increment((double) hasher.getSkippedBytes());
+        metrics.counter("packtable.trailer.bytes", "result", "miss").increment((double) hasher.getHashedBytes());
+        metrics.counter("packtable.trailer.lookups", "result", hasher.getSkippedBytes() > 0 ? "hit" : "miss")
+                .increment();
     }
 
     private record Key(ByteString fingerprint) implements SharedCache.Key<TrailerRecord> {
+        /** Returns the partition of all checkpoints of the packs whose first prefix this is. */
         ByteString getPartition() {
             return ByteString.copyFromUtf8("pack_trailer/" + Math.floorMod(fingerprint.byteAt(0), PARTITION_COUNT));
         }
 
         ByteString getSlot() {
-            return fingerprint.substring(1, 2);
+            return Codecs.encodeLongs(Math.floorMod(
+                    fingerprint.substring(1).asReadOnlyByteBuffer().getInt(), SLOTS_PER_PARTITION));
         }
 
         @Override

@@ -60,7 +60,8 @@ class SnapshotPackTest {
             assertThat(fixture.metrics
                             .counter("packtable.trailer.lookups", "result", "hit")
                             .count())
-                    .isEqualTo(push);
+                    .as("each repeat, and each first clone after a second edit of a file")
+                    .isEqualTo(push + Math.max(0, push - 2));
         }
     }
 

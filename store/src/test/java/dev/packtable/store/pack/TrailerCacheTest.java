@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,13 +46,15 @@ class TrailerCacheTest {
 
     private static void assertTrailerIsSha1(TrailerCache cache, String content) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        ByteString trailer = cache.writeLastSection(
-                FINGERPRINT,
+        byte[] trailer = cache.writeContent(
+                (stream, listener) -> {
+                    stream.write(content.getBytes(UTF_8));
+                    listener.handlePrefixEnd(PackPrefix.WHOLE_PACK);
+                },
+                List.of(new PackPrefix(PackPrefix.WHOLE_PACK, FINGERPRINT)),
                 Long.MAX_VALUE,
-                Codecs.createDigest("SHA-1"),
-                stream -> stream.write(content.getBytes(UTF_8)),
                 output);
         assertThat(output.toString(UTF_8)).isEqualTo(content);
-        assertThat(trailer.toByteArray()).isEqualTo(Codecs.createDigest("SHA-1").digest(output.toByteArray()));
+        assertThat(trailer).isEqualTo(Codecs.createDigest("SHA-1").digest(output.toByteArray()));
     }
 }

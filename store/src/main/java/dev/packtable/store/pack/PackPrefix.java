@@ -1,0 +1,75 @@
+package dev.packtable.store.pack;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.support.Codecs;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The start of a pack, which the packs of other requests can have too.
+ *
+ * @param chunkCount the number of chunks that the first pass has copied at its end, or {@link #WHOLE_PACK}
+ * @param fingerprint a digest of all that determines its bytes
+ */
+record PackPrefix(int chunkCount, ByteString fingerprint) {
+    static final int WHOLE_PACK = -1;
+
+    /** Bounds the number of a pack's prefixes. */
+    private static final int PACK_BYTES_PER_MIN_STEP_BYTE = 32;
+
+    interface Listener {
+        /** Runs after each chunk and after the last entry, unless the pack has been planned again. */
+        void handlePrefixEnd(int chunkCount) throws IOException;
+    }
+
+    /**
+     * Returns the prefixes that end with a large segment, and then the whole pack. What the first pass copies from a segment does
+     * not depend on the newer ones, in which pushes and compactions make nearly all their changes. In a thin pack it does.
+     */
+    static List<PackPrefix> listPrefixes(PackPlan plan) {
+        List<PackPrefix> prefixes = plan.isThin() ? new ArrayList<>() : listSegmentPrefixes(plan);
+        prefixes.add(new PackPrefix(WHOLE_PACK, plan.computeFingerprint()));
+        return prefixes;
+    }
+
+    private static List<PackPrefix> listSegmentPrefixes(PackPlan plan) {
+        List<PackPrefix> prefixes = new ArrayList<>();
+        MessageDigest digest = Codecs.createDigest("SHA-256");
+        addLongs(digest, plan.getObjectCount(), plan.allowsOffsetDeltas() ? 1 : 0);
+        int chunkCount = 0;
+        long stepBytes = 0;
+        for (var segment : plan.getSelectionsBySegment().entrySet()) {
+            digest.update(segment.getKey().getWriteId().asReadOnlyByteBuffer());
+            addLongs(digest, segment.getValue().size());
+            segment.getValue().forEach(selection -> addSelection(digest, selection));
+            chunkCount += segment.getValue().size();
+            stepBytes += ChunkSelection.estimateTotalBytes(segment.getValue());
+            if (stepBytes * PACK_BYTES_PER_MIN_STEP_BYTE > plan.getEstimatedBytes()) {
+                prefixes.add(new PackPrefix(chunkCount, ByteString.copyFrom(Codecs.peekDigest(digest))));
+                stepBytes = 0;
+            }
+        }
+        return prefixes;
+    }
+
+    private static void addSelection(MessageDigest digest, ChunkSelection selection) {
+        // A local index has the numbers of its entries, so it identifies the chunk within its pool.
+        switch (selection.chunk().index()) {
+            case ChunkAddress.Stored stored -> digest.update(stored.getId().asReadOnlyByteBuffer());
+            case ChunkAddress.Inline inline -> digest.update(inline.content());
+        }
+        int entryCount = selection.entries().cardinality();
+        addLongs(digest, entryCount, selection.entries().length());
+        if (entryCount < selection.entries().length()) {
+            digest.update(selection.entries().toByteArray());
+        }
+    }
+
+    private static void addLongs(MessageDigest digest, long... values) {
+        digest.update(Codecs.encodeLongs(values).asReadOnlyByteBuffer());
+    }
+}
