@@ -202,9 +202,9 @@ public final class CellStore {
         return files.read(location, ByteBuffer.wrap(value)) ? value : new byte[0];
     }
 
-    /** The caller must send or release the value. */
+    /** The caller must send or release the value. If {@code isBulk}, a value in a file is loaded only into the page cache. */
     @Nullable
-    StoredValue loadForSending(ByteString key) {
+    StoredValue loadForSending(ByteString key, boolean isBulk) {
         byte[] record = store.get(key.toByteArray());
         return record == null
                 ? null
@@ -212,7 +212,23 @@ public final class CellStore {
                         getChecksum(record),
                         isInline(record)
                                 ? new Attachment.Bytes(loadValue(record))
-                                : loadDirect(decodeLocation(record)));
+                                : isBulk ? deferLoad(key, decodeLocation(record)) : loadDirect(decodeLocation(record)));
+    }
+
+    private Attachment deferLoad(ByteString key, ValueFiles.Location location) {
+        return files.prefetch(location)
+                ? new Attachment.Deferred(
+                        location.size(), target -> files.read(location, target) || tryLoadMoved(key, target.clear()))
+                : new Attachment.Bytes(new byte[0]);
+    }
+
+    /** {@link SpaceReclaimer} can delete a value's file while the response waits for its caller. */
+    private boolean tryLoadMoved(ByteString key, ByteBuffer target) {
+        byte[] record = store.get(key.toByteArray());
+        return record != null
+                && !isInline(record)
+                && decodeLocation(record).size() == target.remaining()
+                && files.read(decodeLocation(record), target);
     }
 
     /** Like {@link #loadForSending}, for a part of the value. The result is empty if the value does not have that part. */

@@ -198,7 +198,7 @@ public final class ContentService {
                 CellStore.StoredValue stored = keys.getValueOffsetsCount() > 0 && keys.getValueSizes(index) != 0
                         ? cells.loadRangeForSending(
                                 keys.getKeys(index), keys.getValueOffsets(index), keys.getValueSizes(index))
-                        : cells.loadForSending(keys.getKeys(index));
+                        : cells.loadForSending(keys.getKeys(index), request.getBulk());
                 if (stored != null) {
                     found.addKeyIndexes(index).addChecksums(stored.checksum());
                     values.add(stored.value());

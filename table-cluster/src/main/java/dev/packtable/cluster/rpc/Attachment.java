@@ -3,6 +3,7 @@ package dev.packtable.cluster.rpc;
 import dev.packtable.table.ValueChecksum;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 
 /** A value that follows a frame's header, so that Protocol Buffers never copies it. */
 public sealed interface Attachment {
@@ -29,6 +30,12 @@ public sealed interface Attachment {
             return new Bytes(array, size, ValueChecksum.compute(toBuffer()));
         }
     }
+
+    /**
+     * A value that {@code loader} copies into a buffer of its size, on the network thread. It is sent as zeros if {@code loader}
+     * returns false, and so fails its checksum. Only a response to a bulk request may have one.
+     */
+    record Deferred(int size, Predicate<ByteBuffer> loader) implements Attachment {}
 
     /** Pooled direct memory, which the socket and the TLS engine read without another copy. Sending releases it. */
     record Direct(ByteBuf buffer, int size) implements Attachment {

@@ -86,15 +86,16 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     static void write(Channel channel, Frame frame) {
         channel.write(encodeHeader(channel, frame.header()), channel.voidPromise());
         for (Attachment attachment : frame.attachments()) {
-            channel.write(toBuffer(attachment), channel.voidPromise());
+            channel.write(toMessage(attachment), channel.voidPromise());
         }
         channel.flush();
     }
 
-    private static ByteBuf toBuffer(Attachment attachment) {
+    private static Object toMessage(Attachment attachment) {
         return switch (attachment) {
             case Attachment.Bytes bytes -> Unpooled.wrappedBuffer(bytes.array(), 0, bytes.size());
             case Attachment.Direct direct -> direct.buffer();
+            case Attachment.Deferred deferred -> new DeferredInput(deferred);
         };
     }
 

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.slf4j.Logger;
@@ -19,13 +20,12 @@ public final class RpcServer extends ChannelInitializer<Channel> {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
+    /** Below the size of a chunk, so the next one is loaded only when the socket has taken the last. */
+    private static final int MAX_UNSENT_BULK_BYTES = 64 << 10;
+
     private final EventLoops loops;
     private final LocalIdentity identity;
     private final RequestHandler handler;
-
-    /** By default, the JVM allows as much direct memory as heap. */
-    private final BulkReadBudget bulkBudget =
-            new BulkReadBudget(Runtime.getRuntime().maxMemory() / 4);
 
     private RpcServer(EventLoops loops, LocalIdentity identity, RequestHandler handler) {
         this.loops = loops;
@@ -73,9 +73,12 @@ public final class RpcServer extends ChannelInitializer<Channel> {
             // Encrypts each value into one buffer, instead of regrouping the values into pieces of 16 KiB.
             tls.setWrapDataSize(0);
         }
+        if (trafficClass == TrafficClass.BULK) {
+            EventLoops.configure(channel, MAX_UNSENT_BULK_BYTES);
+            channel.pipeline().addLast(new ChunkedWriteHandler());
+        }
         Runnable serve = () -> {
-            FrameCodec.install(
-                    channel, peer, new ServerConnection(handler, trafficClass, peer.getNodeId(), bulkBudget));
+            FrameCodec.install(channel, peer, new ServerConnection(handler, trafficClass, peer.getNodeId()));
             channel.writeAndFlush(proof);
         };
         if (trafficClass == TrafficClass.CONTROL) {

@@ -4,7 +4,6 @@ import dev.packtable.cluster.proto.FrameHeader;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.runtime.Futures;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -30,12 +29,10 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final RequestHandler handler;
     private final TrafficClass trafficClass;
     private final String peerId;
-    private final BulkReadBudget bulkBudget;
     private final Queue<FrameHeader> waitingReads = new ArrayDeque<>();
     private int runningReadCount;
 
-    ServerConnection(RequestHandler handler, TrafficClass trafficClass, String peerId, BulkReadBudget bulkBudget) {
-        this.bulkBudget = bulkBudget;
+    ServerConnection(RequestHandler handler, TrafficClass trafficClass, String peerId) {
         this.handler = handler;
         this.trafficClass = trafficClass;
         this.peerId = peerId;
@@ -90,24 +87,9 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     private void startWaitingReads(Channel channel) {
         while (runningReadCount < MAX_RUNNING_READS && channel.isWritable() && !waitingReads.isEmpty()) {
-            FrameHeader header = waitingReads.remove();
-            if (trafficClass != TrafficClass.BULK || bulkBudget.tryAcquire(countBulkCells(header))) {
-                runningReadCount++;
-                startRequest(channel, header);
-            } else {
-                FrameCodec.write(
-                        channel,
-                        Frame.ofReply(
-                                header.getCallId(),
-                                Reply.ofError(Status.TOO_LARGE, "the node has too many unsent responses")));
-            }
+            runningReadCount++;
+            startRequest(channel, waitingReads.remove());
         }
-    }
-
-    private int countBulkCells(FrameHeader header) {
-        return trafficClass == TrafficClass.BULK
-                ? header.getRequest().getReadCells().getKeysCount()
-                : 0;
     }
 
     private void startRequest(Channel channel, FrameHeader header) {
@@ -117,14 +99,9 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         if (callId == 0 && !isRead) {
             return;
         }
-        int bulkCellCount = countBulkCells(header);
         Futures.onSuccess(result, reply -> {
             Runnable respond = () -> {
                 FrameCodec.write(channel, Frame.ofReply(callId, reply));
-                if (bulkCellCount > 0) {
-                    // Writes complete in order, so this one completes once the response has been sent or dropped.
-                    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> bulkBudget.release(bulkCellCount));
-                }
                 if (isRead) {
                     runningReadCount--;
                     scheduleWaitingReads(channel);

@@ -29,6 +29,9 @@ public final class ValueFiles implements AutoCloseable {
     private static final String SUFFIX = ".values";
     private static final int MAX_FILE_BYTES = 128 << 20;
 
+    /** No file has this ID. */
+    private static final int NULL_DEVICE_ID = 0;
+
     /** Where a value is stored. */
     public record Location(int fileId, int offset, int size) {
         public static final int BYTES = 3 * Integer.BYTES;
@@ -44,6 +47,11 @@ public final class ValueFiles implements AutoCloseable {
 
     /** A file is {@code immutable} when it takes no more values, and the location of each has been released. */
     public record FileStatus(int fileId, long sizeBytes, boolean immutable) {}
+
+    private interface PartReader {
+        /** Returns the number of bytes read, which is not positive at the end of the file. */
+        long readPart(FileChannel channel, long offset, long maxBytes) throws IOException;
+    }
 
     private final Path directory;
     private final Consumer<StorageException> failureListener;
@@ -122,6 +130,17 @@ public final class ValueFiles implements AutoCloseable {
 
     /** Fills {@code target}, which has room for exactly the value. Returns false if the value cannot be read. */
     public boolean read(Location location, ByteBuffer target) {
+        return readValue(location, (channel, offset, _) -> channel.read(target, offset));
+    }
+
+    /** Like {@link #read}, but only into the page cache. Linux copies nothing in a transfer to the null device. */
+    public boolean prefetch(Location location) {
+        return readValue(
+                location,
+                (channel, offset, byteCount) -> channel.transferTo(offset, byteCount, openChannel(NULL_DEVICE_ID)));
+    }
+
+    private boolean readValue(Location location, PartReader reader) {
         FileChannel channel;
         try {
             channel = openChannel(location.fileId());
@@ -132,10 +151,12 @@ public final class ValueFiles implements AutoCloseable {
         }
         long endOffset = (long) location.offset() + location.size();
         try {
-            while (target.hasRemaining()) {
-                if (channel.read(target, endOffset - target.remaining()) < 0) {
+            for (long offset = location.offset(); offset < endOffset; ) {
+                long byteCount = reader.readPart(channel, offset, endOffset - offset);
+                if (byteCount <= 0) {
                     return false;
                 }
+                offset += byteCount;
             }
             return true;
         } catch (IOException _) {
@@ -150,8 +171,8 @@ public final class ValueFiles implements AutoCloseable {
         }
         synchronized (this) {
             if (!channels.containsKey(fileId)) {
-                channels.put(
-                        fileId, FileChannel.open(getPath(fileId), StandardOpenOption.READ, StandardOpenOption.WRITE));
+                Path path = fileId == NULL_DEVICE_ID ? Path.of("/dev/null") : getPath(fileId);
+                channels.put(fileId, FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE));
             }
             return requireNonNull(channels.get(fileId));
         }

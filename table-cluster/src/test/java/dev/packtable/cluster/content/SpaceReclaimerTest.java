@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
@@ -13,7 +14,9 @@ import dev.packtable.cluster.storage.RocksStore;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.table.TestCells;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +103,47 @@ class SpaceReclaimerTest {
         runPasses();
         assertThat(sumFileSizes(directory.resolve("values"))).isBetween(10L * VALUE_BYTES, 10L * VALUE_BYTES + 100);
         assertReadable(kept);
+    }
+
+    @Test
+    void deferredValueIsLoadedFromItsNewFileUnlessItWasDeleted() {
+        WriteCells write = createWrite(50, VALUE_BYTES);
+        cells.write(write, store::write).join();
+        List<ByteString> keys =
+                write.getCellsList().stream().map(ContentCell::getKey).toList();
+        var kept = (Attachment.Deferred)
+                cells.loadForSending(keys.getFirst(), true).value();
+        var deleted =
+                (Attachment.Deferred) cells.loadForSending(keys.getLast(), true).value();
+
+        cells.write(
+                        WriteCells.newBuilder()
+                                .addAllDeletedKeys(keys.subList(1, 50))
+                                .build(),
+                        store::write)
+                .join();
+        runPasses();
+
+        ByteBuffer target = ByteBuffer.allocate(VALUE_BYTES);
+        assertThat(kept.loader().test(target)).isTrue();
+        assertThat(ByteString.copyFrom(target.flip()))
+                .isEqualTo(write.getCells(0).getValue());
+        assertThat(deleted.loader().test(target.clear())).isFalse();
+    }
+
+    @Test
+    void truncatedValueIsNotDeferred() throws IOException {
+        WriteCells write = createWrite(1, VALUE_BYTES);
+        cells.write(write, store::write).join();
+        try (var file =
+                new RandomAccessFile(directory.resolve("values/00000001.values").toFile(), "rw")) {
+            file.setLength(VALUE_BYTES / 2);
+        }
+
+        assertThat(cells.loadForSending(write.getCells(0).getKey(), true)
+                        .value()
+                        .size())
+                .isZero();
     }
 
     @Test
