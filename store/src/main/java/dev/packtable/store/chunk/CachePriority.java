@@ -4,6 +4,7 @@ package dev.packtable.store.chunk;
 public enum CachePriority {
     /** The read counts as a use, and its chunk can replace one that is used less often. */
     NORMAL,
-    /** For a pack that exceeds the cache. The read does not count as a use, and its chunk takes only free space. */
+
+    /** For a scan. The read does not count as a use, and its chunk takes only the space that {@link ScanAdmission} has freed. */
     LOW
 }

@@ -17,7 +17,6 @@ import dev.packtable.table.MissingCellException;
 import dev.packtable.table.RepairReport;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,19 +24,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Reads chunks, and verifies each against its ID or checksum before any byte is used or cached. Thread-safe. */
 public final class ChunkStore {
     public static final int MAX_CHUNK_BYTES = 256 << 10;
 
     private static final int HEAP_BYTES_PER_FREE_ARRAY_BYTE = 64;
-
-    /** A pack that exceeds the cache may take the space of chunks that no request has read for this long. */
-    private static final Duration MIN_UNUSED_TIME = Duration.ofMinutes(10);
 
     private final ContentTable table;
     private final StoreRuntime runtime;
@@ -46,7 +42,7 @@ public final class ChunkStore {
     private final Predicate<WriteId> isReferenced;
     private final BiPredicate<ByteString, ByteBuffer> cachedRowCheck;
     private final BulkChunkReader bulkReader;
-    private final AtomicLong nextEvictionNanos;
+    private final ScanAdmission scanAdmission;
     private final Counter readBytes;
     private final Counter writtenBytes;
 
@@ -80,7 +76,7 @@ public final class ChunkStore {
                 new ChunkArrays(
                         runtime.getThreshold(Threshold.CHUNK_BYTES),
                         runtime.getHeapBytes() / HEAP_BYTES_PER_FREE_ARRAY_BYTE));
-        nextEvictionNanos = new AtomicLong(runtime.getMonotonicNanos());
+        scanAdmission = new ScanAdmission(offHeapCache, runtime);
         readBytes = runtime.getMetrics().counter("packtable.chunk.read.bytes");
         writtenBytes = runtime.getMetrics().counter("packtable.chunk.written.bytes");
     }
@@ -135,20 +131,17 @@ public final class ChunkStore {
         return offHeapCache.isFull();
     }
 
-    /** Removes from the off-heap cache the chunks of {@code pool} that are not of {@code writeIds}. */
-    public void evictOtherWrites(PoolId pool, Set<ByteString> writeIds) {
-        offHeapCache.removeIf(address -> address.getPool().equals(pool)
-                && !writeIds.contains(address.key().column()));
-    }
-
-    /** Frees the off-heap cache of chunks that have long been unused. Most calls do nothing. */
-    public void evictUnusedChunks() {
-        long nowNanos = runtime.getMonotonicNanos();
-        long dueNanos = nextEvictionNanos.get();
-        if (nowNanos - dueNanos >= 0
-                && nextEvictionNanos.compareAndSet(dueNanos, nowNanos + MIN_UNUSED_TIME.toNanos())) {
-            offHeapCache.evictUnused();
-        }
+    /**
+     * Makes room in the off-heap cache for a large pack that is about to read {@code addresses}. The chunks of {@code pool} that are
+     * not of {@code liveWriteIds} go first: they were popular, and would keep their replacements out.
+     */
+    public void prepareRead(
+            List<ChunkAddress> addresses, CachePriority priority, PoolId pool, Supplier<Set<ByteString>> liveWriteIds) {
+        scanAdmission.prepareRead(addresses, priority, () -> {
+            Set<ByteString> writeIds = liveWriteIds.get();
+            offHeapCache.removeIf(address -> address.getPool().equals(pool)
+                    && !writeIds.contains(address.key().column()));
+        });
     }
 
     /** See {@link ContentTable#getGeneration}. */

@@ -25,9 +25,17 @@ final class OffHeapPages implements AutoCloseable {
         slabs = new MemorySegment[Math.ceilDiv(maxPageCount, PAGES_PER_SLAB)];
     }
 
+    static long roundUpToPages(int byteCount) {
+        return (long) countPages(byteCount) * PAGE_BYTES;
+    }
+
+    private static int countPages(int byteCount) {
+        return Math.max(1, Math.ceilDiv(byteCount, PAGE_BYTES));
+    }
+
     /** Copies the first {@code byteCount} of {@code bytes} into free pages and returns their indexes, or null if too few are free. */
     int @Nullable [] tryWrite(byte[] bytes, int byteCount) {
-        int[] pages = tryAllocate(Math.max(1, Math.ceilDiv(byteCount, PAGE_BYTES)));
+        int[] pages = tryAllocate(countPages(byteCount));
         for (int i = 0; pages != null && i < pages.length; i++) {
             int start = i * PAGE_BYTES;
             MemorySegment.copy(

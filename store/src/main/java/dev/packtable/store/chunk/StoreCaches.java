@@ -35,7 +35,7 @@ public record StoreCaches(
                 new SharedCache(runtime, encodedBytes),
                 new SharedCache(runtime, derivedBytes),
                 new SharedCache(runtime, contentBytes),
-                new OffHeapChunkCache(offHeapBytes),
+                new OffHeapChunkCache(offHeapBytes, runtime::getMonotonicNanos),
                 heapBytes,
                 offHeapBytes);
     }

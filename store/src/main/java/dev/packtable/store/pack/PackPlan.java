@@ -11,6 +11,7 @@ import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedMap;
@@ -22,7 +23,8 @@ import org.roaringbitmap.RoaringBitmap;
  * Everything that determines the bytes of a pack. Immutable.
  *
  * <p>Entries are sent in stored order, the oldest segment first. That keeps delta chains together in the client's pack,
- * and puts nearly every base before its deltas. {@link SectionWriter} defers the exceptions.
+ * and puts nearly every base before its deltas. {@link SectionWriter} defers the exceptions. A snapshot sends the partly selected
+ * chunks of a segment after its other ones.
  */
 final class PackPlan {
     private static final int PACK_BYTES_PER_RECENT_BYTE = 8;
@@ -84,10 +86,13 @@ final class PackPlan {
         this.shape = shape;
         this.useOffsetDeltas = useOffsetDeltas;
         selections = loader.selectEntriesBySegment(selected);
+        if (shape == Shape.SNAPSHOT) {
+            selections.replaceAll((_, chunks) -> sortCompleteChunksFirst(chunks));
+        }
         estimatedBytes = selections.values().stream()
                 .mapToLong(ChunkSelection::estimateTotalBytes)
                 .sum();
-        readStrategy = ReadStrategy.select(estimatedBytes, services.caches(), services.runtime());
+        readStrategy = ReadStrategy.select(estimatedBytes, shape, services.caches(), services.runtime());
         minBytesToReplaceDelta = Math.max(MIN_BYTES_FOR_NEW_DELTA, estimatedBytes / PACK_BYTES_PER_NEW_DELTA_BYTE);
         minBytesForNewDelta = computeMinBytesForNewDelta();
         recentSegments = findRecentSegments();
@@ -199,6 +204,13 @@ final class PackPlan {
                 .keySet()
                 .forEach(segment -> digest.update(segment.getWriteId().asReadOnlyByteBuffer()));
         return ByteString.copyFrom(digest.digest());
+    }
+
+    /** Most pushes change files near those that earlier ones have changed, and so keep the pack's first {@link PackPrefix}. */
+    private static List<ChunkSelection> sortCompleteChunksFirst(List<ChunkSelection> chunks) {
+        return chunks.stream()
+                .sorted(Comparator.comparing(chunk -> !chunk.isComplete()))
+                .toList();
     }
 
     private long computeMinBytesForNewDelta() {

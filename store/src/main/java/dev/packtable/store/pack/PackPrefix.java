@@ -27,7 +27,7 @@ record PackPrefix(int chunkCount, ByteString fingerprint) {
     }
 
     /**
-     * Returns the prefixes that end with a large segment, and then the whole pack. What the first pass copies from a segment does
+     * Returns the prefixes that end with a large segment or with its leading complete chunks, and then the whole pack. What the first pass copies from a segment does
      * not depend on the newer ones, in which pushes and compactions make nearly all their changes. In a thin pack it does.
      */
     static List<PackPrefix> listPrefixes(PackPlan plan) {
@@ -44,16 +44,24 @@ record PackPrefix(int chunkCount, ByteString fingerprint) {
         long stepBytes = 0;
         for (var segment : plan.getSelectionsBySegment().entrySet()) {
             digest.update(segment.getKey().getWriteId().asReadOnlyByteBuffer());
-            addLongs(digest, segment.getValue().size());
-            segment.getValue().forEach(selection -> addSelection(digest, selection));
-            chunkCount += segment.getValue().size();
-            stepBytes += ChunkSelection.estimateTotalBytes(segment.getValue());
-            if (stepBytes * PACK_BYTES_PER_MIN_STEP_BYTE > plan.getEstimatedBytes()) {
-                prefixes.add(new PackPrefix(chunkCount, ByteString.copyFrom(Codecs.peekDigest(digest))));
-                stepBytes = 0;
+            for (List<ChunkSelection> step : splitAtFirstPartialChunk(segment.getValue())) {
+                addLongs(digest, step.size());
+                step.forEach(selection -> addSelection(digest, selection));
+                chunkCount += step.size();
+                stepBytes += ChunkSelection.estimateTotalBytes(step);
+                if (stepBytes * PACK_BYTES_PER_MIN_STEP_BYTE > plan.getEstimatedBytes()) {
+                    prefixes.add(new PackPrefix(chunkCount, ByteString.copyFrom(Codecs.peekDigest(digest))));
+                    stepBytes = 0;
+                }
             }
         }
         return prefixes;
+    }
+
+    private static List<List<ChunkSelection>> splitAtFirstPartialChunk(List<ChunkSelection> chunks) {
+        int completeCount =
+                (int) chunks.stream().takeWhile(ChunkSelection::isComplete).count();
+        return List.of(chunks.subList(0, completeCount), chunks.subList(completeCount, chunks.size()));
     }
 
     private static void addSelection(MessageDigest digest, ChunkSelection selection) {

@@ -33,7 +33,7 @@ record ReadStrategy(
     /** A larger pack would evict pages and re-encoded entries from the heap, which cost far more per byte to restore. */
     private static final int HEAP_CACHE_BYTES_PER_PACK_BYTE = 32;
 
-    static ReadStrategy select(long packBytes, StoreCaches caches, StoreRuntime runtime) {
+    static ReadStrategy select(long packBytes, PackPlan.Shape shape, StoreCaches caches, StoreRuntime runtime) {
         long heapBytes = runtime.getHeapBytes();
         int chunkBytes = runtime.getThreshold(Threshold.CHUNK_BYTES);
         int minBatchBytes = MIN_BATCH_CHUNK_COUNT * chunkBytes;
@@ -45,7 +45,10 @@ record ReadStrategy(
         int maxSmallBatchBytes = Math.clamp(heapBytes / 2048, minBatchBytes, MAX_SMALL_BATCH_CHUNK_COUNT * chunkBytes);
         return new ReadStrategy(
                 isStreamed,
-                packBytes > caches.offHeapBytes() ? CachePriority.LOW : CachePriority.NORMAL,
+                // Snapshots are frequent, and read only a small part of a segment.
+                shape == PackPlan.Shape.SNAPSHOT && packBytes <= caches.offHeapBytes() / 2
+                        ? CachePriority.NORMAL
+                        : CachePriority.LOW,
                 chunkBytes,
                 maxSmallBatchBytes,
                 isStreamed

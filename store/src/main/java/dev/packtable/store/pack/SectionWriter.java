@@ -1,6 +1,5 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.chunk.CachePriority;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkLease;
 import dev.packtable.store.pool.StoreServices;
@@ -15,13 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.Stream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
 record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener listener) {
-    /** Scanning the keys of this much cache costs less than reading one byte from storage. */
-    private static final int SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE = 64;
-
     /** A chunk in memory. The arrays of {@code leases} are reused once it has been written. */
     private record LoadedChunk(ChunkSlicer slicer, List<ChunkLease> leases) {}
 
@@ -29,7 +24,9 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
     private record Batch(long storedBytes, Iterable<LoadedChunk> chunks) {}
 
     void writeTo(OutputStream output) throws IOException {
-        evictObsoleteChunks();
+        if (getStrategy().isStreamed()) {
+            prepareCache();
+        }
         PackOutput pack = new PackOutput(output, plan);
         SectionWriter writer = this;
         long lastFailurePosition = -1;
@@ -110,30 +107,18 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
         return () -> loadChunks(batch, output).iterator();
     }
 
-    /**
-     * The cache admits by frequency, so the once popular chunks of a compacted segment would keep the new ones out. A pack with
-     * low priority replaces no chunk at all.
-     */
-    private void evictObsoleteChunks() {
-        if (!getStrategy().isStreamed() || !services.chunks().isOffHeapCacheFull()) {
-            return;
+    private void prepareCache() {
+        List<ChunkAddress> addresses = new ArrayList<>();
+        for (ChunkSelection selection : plan.listSelections()) {
+            addresses.add(selection.chunk().data());
+            addresses.addAll(selection.chunk().continuations());
         }
-        if (getStrategy().priority() == CachePriority.LOW) {
-            services.chunks().evictUnusedChunks();
-        }
-        long uncachedBytes = plan.listSelections().stream()
-                .flatMap(selection ->
-                        Stream.concat(Stream.of(selection.chunk().data()), selection.chunk().continuations().stream()))
-                .filter(address -> !services.chunks().isCached(address))
-                .mapToLong(ChunkAddress::size)
-                .sum();
-        if (uncachedBytes * SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE
-                > services.caches().offHeapBytes()) {
-            services.chunks()
-                    .evictOtherWrites(
-                            plan.getLoader().getPoolId(),
-                            plan.getLoader().getManifest().listWriteIds());
-        }
+        services.chunks()
+                .prepareRead(
+                        addresses,
+                        getStrategy().priority(),
+                        plan.getLoader().getPoolId(),
+                        plan.getLoader().getManifest()::listWriteIds);
     }
 
     private boolean isCached(List<ChunkSelection> batch) {

@@ -10,6 +10,10 @@ public record ChunkSelection(DataChunkAddress chunk, BitSet entries) {
         return selections.stream().mapToLong(ChunkSelection::estimateBytes).sum();
     }
 
+    public boolean isComplete() {
+        return entries.cardinality() == chunk.getEntryCount();
+    }
+
     /** Returns whether under half of the entries are selected. The bases of such deltas are often not selected. */
     public boolean isSparse() {
         return 2 * entries.cardinality() < chunk.getEntryCount();

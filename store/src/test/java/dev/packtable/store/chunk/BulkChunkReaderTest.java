@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -89,12 +90,13 @@ class BulkChunkReaderTest {
     }
 
     @Test
-    void scanWithLowPriorityFillsFreeSpaceAndEvictsNothing() {
+    void frequentScanFillsFreeSpaceAndEvictsNothingThatWasUsedRecently() {
         List<ChunkAddress> readOnce = writeChunks(CACHED_CHUNK_COUNT / 2);
         chunks.readAll(readOnce);
         List<ChunkAddress> scanned = writeChunks(2 * CACHED_CHUNK_COUNT);
 
         for (int pass = 0; pass < 20; pass++) {
+            nowNanos = Duration.ofSeconds(5L * pass).toNanos();
             scanChunks(scanned);
         }
 
@@ -105,12 +107,13 @@ class BulkChunkReaderTest {
     }
 
     @Test
-    void scanWithLowPriorityTakesTheSpaceOfChunksUnusedForTenMinutes() {
+    void scanTakesTheSpaceOfChunksThatAreIdleForLongerThanItsInterval() {
         List<ChunkAddress> used = writeChunks(4);
         List<ChunkAddress> unused = writeChunks(CACHED_CHUNK_COUNT - 8);
         List<ChunkAddress> scanned = writeChunks(2 * CACHED_CHUNK_COUNT);
         chunks.readAll(unused);
-        for (int minute = 0; minute <= 10; minute++) {
+
+        for (int minute = 0; minute <= 4; minute++) {
             assertThat(unused).allMatch(chunks::isCached);
             nowNanos = Duration.ofMinutes(minute).toNanos();
             chunks.readAll(used);
@@ -120,6 +123,21 @@ class BulkChunkReaderTest {
         assertThat(used).allMatch(chunks::isCached);
         assertThat(unused).noneMatch(chunks::isCached);
         assertThat(scanned).filteredOn(chunks::isCached).hasSizeGreaterThan(unused.size());
+    }
+
+    @Test
+    void popularScanThatExceedsTheCacheReplacesARareOneAndKeepsItsSpace() {
+        List<ChunkAddress> rare = writeChunks(CACHED_CHUNK_COUNT - 4);
+        List<ChunkAddress> popular = writeChunks(2 * CACHED_CHUNK_COUNT);
+
+        scanChunks(rare);
+        scanChunks(popular);
+        assertThat(rare).as("after equally many scans").allMatch(chunks::isCached);
+        scanChunks(popular);
+        scanChunks(rare);
+
+        assertThat(rare).noneMatch(chunks::isCached);
+        assertThat(popular).filteredOn(chunks::isCached).hasSizeGreaterThan(CACHED_CHUNK_COUNT - 4);
     }
 
     @Test
@@ -148,7 +166,7 @@ class BulkChunkReaderTest {
     }
 
     private void scanChunks(List<ChunkAddress> addresses) {
-        chunks.evictUnusedChunks();
+        chunks.prepareRead(addresses, LOW, new PoolId(2), Set::of);
         List<ChunkLease> leases = chunks.leaseAll(addresses, LOW);
         assertContents(leases, addresses);
         leases.forEach(ChunkLease::close);
@@ -169,13 +187,14 @@ class BulkChunkReaderTest {
     }
 
     private List<ChunkAddress> writeChunks(int count) {
-        ChunkWriter writer = chunks.createWriter(WRITE_ID);
+        WriteId writeId = new WriteId(WRITE_ID.pool(), 2, random.nextLong());
+        ChunkWriter writer = chunks.createWriter(writeId);
         ChunkSequence sequence = new ChunkSequence();
         List<ChunkAddress> addresses = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             byte[] chunk = new byte[MAX_CHUNK_BYTES - index];
             random.nextBytes(chunk);
-            addresses.add(ChunkAddress.of(WRITE_ID.toBytes(), writer.write(chunk, sequence)));
+            addresses.add(ChunkAddress.of(writeId.toBytes(), writer.write(chunk, sequence)));
         }
         writer.flush();
         return addresses;

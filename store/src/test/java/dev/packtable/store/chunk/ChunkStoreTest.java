@@ -35,7 +35,7 @@ class ChunkStoreTest {
         ChunkStore store = new ChunkStore(
                 table,
                 new SharedCache(StoreFixture.RUNTIME, 0),
-                new OffHeapChunkCache(0),
+                new OffHeapChunkCache(0, () -> 0),
                 _ -> isReferenced,
                 StoreFixture.RUNTIME);
         StoredValue value =

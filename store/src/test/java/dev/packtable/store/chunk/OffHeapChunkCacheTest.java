@@ -25,7 +25,7 @@ class OffHeapChunkCacheTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, PAGE_BYTES - 1, PAGE_BYTES, PAGE_BYTES + 1, MAX_CHUNK_BYTES})
     void returnsExactBytes(int size) {
-        try (OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20)) {
+        try (OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20, () -> 0)) {
             byte[] copy = new byte[size];
             assertThat(cache.tryRead(createAddress(1, size), copy)).isFalse();
 
@@ -38,7 +38,7 @@ class OffHeapChunkCacheTest {
 
     @Test
     void refusesChunkOfAnotherSizeThanItsAddress() {
-        try (OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20)) {
+        try (OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20, () -> 0)) {
             cache.add(createAddress(1, 20), createChunk(1, 10));
 
             assertThat(cache.contains(createAddress(1, 20))).isFalse();
@@ -71,7 +71,7 @@ class OffHeapChunkCacheTest {
         List<byte[]> chunks = IntStream.range(0, 12)
                 .mapToObj(i -> createChunk(i, 1 + i * 9_001))
                 .toList();
-        try (OffHeapChunkCache cache = new OffHeapChunkCache(32L * PAGE_BYTES);
+        try (OffHeapChunkCache cache = new OffHeapChunkCache(32L * PAGE_BYTES, () -> 0);
                 var threads = Executors.newCachedThreadPool()) {
             List<Callable<Integer>> readers = IntStream.range(0, 8)
                     .<Callable<Integer>>mapToObj(seed -> () -> readAndReplaceChunks(cache, chunks, seed))
@@ -87,7 +87,7 @@ class OffHeapChunkCacheTest {
 
     @Test
     void failsInsteadOfReadingReleasedMemory() {
-        OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20);
+        OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20, () -> 0);
         cache.add(createAddress(1, 10), createChunk(1, 10));
 
         cache.close();
@@ -102,7 +102,7 @@ class OffHeapChunkCacheTest {
                 .mapToObj(i -> createAddress(i, chunk.length))
                 .toList();
         int[] hitCounts = new int[PASS_COUNT];
-        try (OffHeapChunkCache cache = new OffHeapChunkCache(1_000L * PAGE_BYTES)) {
+        try (OffHeapChunkCache cache = new OffHeapChunkCache(1_000L * PAGE_BYTES, () -> 0)) {
             for (int pass = 0; pass < PASS_COUNT; pass++) {
                 for (ChunkAddress.Stored address : addresses) {
                     if (cache.tryRead(address, chunk)) {

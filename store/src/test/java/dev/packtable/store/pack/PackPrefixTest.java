@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static dev.packtable.store.chunk.ChunkStore.MAX_CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.RepositoryName;
@@ -54,15 +55,20 @@ class PackPrefixTest {
     }
 
     @Test
-    void depthOneClonesShareItOnlyIfTheyOmitTheSameEntries() throws IOException {
+    void depthOneClonesShareAllButTheChunksThatTheirEditsTouch() throws IOException {
         ObjectId first = pushEdit(FORK, "directory1/file1", base);
         assertThat(measureSkippedBytes(FORK, first, /* isDepthOne= */ true)).isZero();
 
         ObjectId second = pushEdit(FORK, "directory1/file1", first);
         assertThat(measureSkippedBytes(FORK, second, /* isDepthOne= */ true)).isGreaterThan(FILE_COUNT * FILE_BYTES);
 
-        ObjectId other = pushEdit(UPSTREAM, "directory1/file11", base);
-        assertThat(measureSkippedBytes(UPSTREAM, other, /* isDepthOne= */ true)).isZero();
+        ObjectId neighbor = pushEdit(UPSTREAM, "directory1/file11", base);
+        assertThat(measureSkippedBytes(UPSTREAM, neighbor, /* isDepthOne= */ true))
+                .isBetween(2L * MAX_CHUNK_BYTES, (long) FILE_COUNT * FILE_BYTES - MAX_CHUNK_BYTES / 2);
+
+        ObjectId distant = pushEdit(UPSTREAM, "directory5/file5", neighbor);
+        assertThat(measureSkippedBytes(UPSTREAM, distant, /* isDepthOne= */ true))
+                .isZero();
     }
 
     private ObjectId pushEdit(RepositoryName name, String path, ObjectId parent) throws IOException {

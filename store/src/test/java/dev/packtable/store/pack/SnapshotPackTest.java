@@ -60,8 +60,8 @@ class SnapshotPackTest {
             assertThat(fixture.metrics
                             .counter("packtable.trailer.lookups", "result", "hit")
                             .count())
-                    .as("each repeat, and each first clone after a second edit of a file")
-                    .isEqualTo(push + Math.max(0, push - 2));
+                    .as("all clones but the first, since the edited files share a chunk")
+                    .isEqualTo(2 * push - 1);
         }
     }
 

@@ -153,7 +153,7 @@ public final class ChunkFuzzTest {
         return new ChunkStore(
                 table,
                 new SharedCache(StoreFixture.RUNTIME, 32 << 20),
-                new OffHeapChunkCache(0),
+                new OffHeapChunkCache(0, () -> 0),
                 _ -> true,
                 StoreFixture.RUNTIME);
     }

@@ -46,7 +46,7 @@ class SegmentTest {
     private final ChunkStore chunks = new ChunkStore(
             table,
             new SharedCache(StoreFixture.RUNTIME, 16 << 20),
-            new OffHeapChunkCache(0),
+            new OffHeapChunkCache(0, () -> 0),
             _ -> true,
             StoreFixture.RUNTIME);
     private final Segment segment = writeSegment();

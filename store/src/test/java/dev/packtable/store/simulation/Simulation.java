@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: a few front ends and clients on shared tables. All that it does is a function of its seed. */
 final class Simulation {
+    private static final long OFF_HEAP_CACHE_BYTES = 1 << 30;
     private static final long CACHE_BYTES = 256 << 20;
     private static final int MAX_ATTEMPT_COUNT = 30;
 
@@ -55,6 +56,7 @@ final class Simulation {
     private final ClientContext context;
     private final Workload workload;
     private final List<Frontend> frontends = new ArrayList<>();
+    private final List<StoreCaches> createdCaches = new ArrayList<>();
 
     private final List<Operation> operations = new ArrayList<>();
 
@@ -137,6 +139,8 @@ final class Simulation {
                                 runUntilSuccess(() -> new NameGrantOperation(context, repository.getName())));
                 checkEvents();
             });
+        } finally {
+            createdCaches.forEach(StoreCaches::close);
         }
     }
 
@@ -267,21 +271,28 @@ final class Simulation {
                 coverage,
                 new SimpleMeterRegistry());
         // Caffeine evicts at random, so no cache may fill up. The store still plans for the size that it is told.
+        long heapBytes = random.nextBoolean() ? CACHE_BYTES : random.nextLogUniform(1 << 10, 1 << 20);
+        boolean hasOffHeapCache = processCount % 2 == 0;
         StoreCaches caches = new StoreCaches(
                 new SharedCache(runtime, CACHE_BYTES),
                 new SharedCache(runtime, CACHE_BYTES),
                 new SharedCache(runtime, CACHE_BYTES),
                 new SharedCache(runtime, CACHE_BYTES),
-                new OffHeapChunkCache(0),
-                random.nextBoolean() ? CACHE_BYTES : random.nextLogUniform(1 << 10, 1 << 20),
-                0);
+                new OffHeapChunkCache(hasOffHeapCache ? OFF_HEAP_CACHE_BYTES : 0, runtime::getMonotonicNanos),
+                heapBytes,
+                hasOffHeapCache ? heapBytes : 0);
+        createdCaches.add(caches);
         return new Frontend(
                 process, new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1), caches);
     }
 
     private void evictCache() {
         StoreCaches caches = random.selectOne(frontends).caches();
-        random.selectOne(List.of(caches.bulk(), caches.encoded(), caches.derived(), caches.content()))
-                .clear();
+        SharedCache cache =
+                random.selectOne(List.of(caches.bulk(), caches.encoded(), caches.derived(), caches.content()));
+        cache.clear();
+        if (cache == caches.content()) {
+            caches.offHeap().removeIf(_ -> true);
+        }
     }
 }

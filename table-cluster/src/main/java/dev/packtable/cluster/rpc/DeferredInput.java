@@ -31,6 +31,7 @@ final class DeferredInput implements ChunkedInput<ByteBuf> {
     }
 
     @Deprecated
+    @SuppressWarnings("InlineMeSuggester") // Netty requires this method, and never calls it.
     @Override
     public ByteBuf readChunk(ChannelHandlerContext context) {
         return readChunk(context.alloc());
