@@ -50,7 +50,7 @@ class ColdRequestBenchmark {
 
     private record Frontend(RoundTripCounter counter, RepositoryStore store) {}
 
-    private record Cost(int roundTripCount, long readBytes) {}
+    private record Cost(int roundTripCount, int requestCount, long readBytes) {}
 
     private interface Request {
         void send(Repository repository) throws IOException;
@@ -119,10 +119,11 @@ class ColdRequestBenchmark {
             measure("all versions of a file", repository -> readVersions(repository, commits.getLast()));
         }
         costsByRequest.forEach((name, costs) -> System.out.printf(
-                "%-27s n=%-3d round_trips: %-22s read_kb: %s%n",
+                "%-27s n=%-3d round_trips: %-22s requests: %-24s read_kb: %s%n",
                 name,
                 costs.size(),
                 formatPercentiles(costs, Cost::roundTripCount),
+                formatPercentiles(costs, Cost::requestCount),
                 formatPercentiles(costs, cost -> cost.readBytes() / 1000)));
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .isEmpty();
@@ -179,7 +180,8 @@ class ColdRequestBenchmark {
         if (FRONTEND_COUNT == 0) {
             frontends.remove(index).store().close();
         }
-        Cost cost = new Cost(counter.getRoundTripCount(), (long) (getReadBytes() - startBytes));
+        Cost cost =
+                new Cost(counter.getRoundTripCount(), counter.getRequestCount(), (long) (getReadBytes() - startBytes));
         costsByRequest.computeIfAbsent(name, _ -> new ArrayList<>()).add(cost);
         if (IS_TRACED) {
             System.out.println(name + ": " + cost + "\n" + counter.formatCalls());

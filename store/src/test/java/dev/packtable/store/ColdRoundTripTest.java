@@ -3,15 +3,28 @@ package dev.packtable.store;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.DataChunkRecord;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.ObjectLocation;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.DataLossException;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,6 +132,110 @@ class ColdRoundTripTest {
     }
 
     @Test
+    void pushReadsSlicesOfChunksAndNoTreeOfOneEntry() throws IOException {
+        ObjectId parent = commits.getLast();
+        IntStream.of(1000, 2000, FILE_COUNT - 1).forEach(i -> files.merge(getPath(i), "edit", String::concat));
+        ObjectId tip = createEdit();
+        byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
+
+        long readBytes = countReadBytes(repository ->
+                assertThat(StoreFixture.pushPack(repository, MAIN, tip, pack)).isEqualTo(UPDATED));
+
+        assertThat(readBytes).isLessThan(ChunkStore.MAX_CHUNK_BYTES / 2);
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void fetchReadsOnlyTheTipNodesOfOlderSegments() throws IOException {
+        ObjectId have = commits.getLast();
+        ObjectId tip = createEdit();
+        fixture.push(UPSTREAM, MAIN, tip);
+
+        long readBytes = countReadBytes(repository -> StoreFixture.writePack(
+                repository,
+                new FetchRequest(
+                        List.of(tip),
+                        List.copyOf(repository.findCommon(List.of(have))),
+                        List.of(),
+                        new Deepen.None(),
+                        ObjectFilter.NONE,
+                        true,
+                        true,
+                        true)));
+
+        assertThat(readBytes).isLessThan(16 << 10);
+    }
+
+    @Test
+    void storeThatKeepsMissingRangesOfAChunkReadsAllOfIt() throws IOException {
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            Repository repository = store.open(UPSTREAM);
+            for (int i = 0; i < FILE_COUNT; i += 3) {
+                assertFileIsIntact(repository, i);
+            }
+        }
+        // The files are in about 20 chunks.
+        assertThat(counter.formatCalls().lines().filter(call -> call.contains("DeltaChainLoader")))
+                .hasSizeBetween(20, 200);
+    }
+
+    @Test
+    void lostDirectoryLosesNoObject() throws IOException {
+        ObjectLoader loader = fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
+        StoredValue header =
+                loader.getManifest().getSegments().getFirst().record().getHeader();
+        List<ChunkPointer> rowChunks =
+                SegmentHeader.parseFrom(loader.readValue(header)).getDirectory().getRowChunksList();
+        assertThat(rowChunks).isNotEmpty();
+        rowChunks.forEach(chunk -> fixture.chunks.getValues().remove(new CellKey(chunk.getId(), header.getWriteId())));
+
+        assertFileIsIntact(fixture.createColdStore().open(UPSTREAM), FILE_COUNT - 1);
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT, MaintenanceTask.VERIFY)
+                        .affectedRepositories())
+                .isEmpty();
+    }
+
+    @Test
+    void corruptSliceIsNotServed() throws IOException {
+        ObjectLoader loader = fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
+        ObjectId id = getBlobId(FILE_COUNT - 1);
+        ObjectLocation location = loader.locate(
+                loader.findNumbers(List.of(id), loader::isLive).get(id).number());
+        CellKey key = ((ChunkAddress.Stored) location.chunk().data()).key();
+        byte[] chunk = fixture.chunks.getValues().get(key).clone();
+        chunk[new DataChunk(chunk).getOffset(location.entry()) + 10] ^= 1;
+        fixture.chunks.getValues().put(key, chunk);
+
+        assertThatThrownBy(() -> assertFileIsIntact(fixture.createColdStore().open(UPSTREAM), FILE_COUNT - 1))
+                .isInstanceOf(DataLossException.class);
+    }
+
+    private void assertFileIsIntact(Repository repository, int fileIndex) throws IOException {
+        ObjectId id = getBlobId(fileIndex);
+        assertThat(repository.findObjects(List.of(id)).get(id).openStream()).hasBinaryContent(getContent(fileIndex));
+    }
+
+    private ObjectId getBlobId(int fileIndex) {
+        return ObjectHasher.SHA_1.computeId(OBJ_BLOB, ByteBuffer.wrap(getContent(fileIndex)));
+    }
+
+    private byte[] getContent(int fileIndex) {
+        return files.get(getPath(fileIndex)).getBytes(ISO_8859_1);
+    }
+
+    private long countReadBytes(Request request) throws IOException {
+        Counter counter = fixture.metrics.counter("packtable.chunk.read.bytes");
+        double startBytes = counter.count();
+        request.send(fixture.createColdStore().open(UPSTREAM));
+        return (long) (counter.count() - startBytes);
+    }
+
+    @Test
     void storeThatMissedPushesReadsOnlyTheMembersHeadersAndAllAtOnce() throws IOException {
         RoundTripCounter counter = new RoundTripCounter();
         try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
@@ -136,10 +253,10 @@ class ColdRoundTripTest {
 
             StoreFixture.fetchDepthOnePack(store.open(UPSTREAM), commits.getLast());
         }
-        assertThat(counter.formatCalls().lines().filter(call -> call.contains("SegmentMap.readSegments")))
+        assertThat(counter.formatCalls().lines().filter(call -> call.contains("SegmentMap.readHeaders")))
                 .singleElement()
                 .asString()
-                .contains("2. read 7 ");
+                .contains("2. readRanges 7 ");
     }
 
     /** A front end of release 0.3.0 does no maintenance in a pool whose segment record has an unknown field. */
@@ -170,6 +287,8 @@ class ColdRoundTripTest {
                 SegmentHeader.parseFrom(loader.readValue(record.getHeader())).getDataChunksList();
         assertThat(List.of(
                         record.hasLayoutGroup(),
+                        record.hasTipNodes(),
+                        record.getHeader().getParts(0).getId().size() > 32,
                         chunks.stream().anyMatch(DataChunkRecord::getHasTrees),
                         chunks.stream().anyMatch(chunk -> chunk.getChainBasesCount() > 0)))
                 .containsOnly(clusterVersion == 4);

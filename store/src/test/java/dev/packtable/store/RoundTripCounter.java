@@ -1,10 +1,14 @@
 package dev.packtable.store;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.table.Cell;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.CellRange;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.MetadataTable;
 import java.lang.reflect.InvocationHandler;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /**
@@ -22,12 +27,13 @@ import java.util.stream.Collectors;
  * until no thread can continue, and all calls that are blocked then form one round trip.
  */
 public final class RoundTripCounter {
-    private static final int MAX_CALLER_COUNT = 7;
+    private static final int MAX_CALLER_COUNT = 14;
 
     private int runningThreadCount = 1;
     private int blockedCallCount;
     private int roundTripCount;
     private int countAtReset;
+    private final AtomicInteger requestCount = new AtomicInteger();
     private final List<String> calls = new CopyOnWriteArrayList<>();
 
     /** Returns a store with empty caches whose calls are counted. */
@@ -46,9 +52,29 @@ public final class RoundTripCounter {
         return roundTripCount - countAtReset;
     }
 
+    /** Returns the requests since the last {@link #reset}, if each run of chunks were on a tablet of its own. */
+    public int getRequestCount() {
+        return requestCount.get();
+    }
+
+    private static int countRequests(Object[] arguments) {
+        return arguments[0] instanceof List<?> batch
+                ? (int) batch.stream()
+                        .map(item -> switch (item) {
+                            case CellKey key -> key.row().substring(0, Integer.BYTES);
+                            case CellRange range -> range.key().row().substring(0, Integer.BYTES);
+                            case Cell cell -> cell.key().row().substring(0, Integer.BYTES);
+                            default -> ByteString.EMPTY;
+                        })
+                        .distinct()
+                        .count()
+                : 1;
+    }
+
     public synchronized void reset() {
         countAtReset = roundTripCount;
         calls.clear();
+        requestCount.set(0);
     }
 
     /** Returns one line for each table call, with its round trip and its callers. */
@@ -78,6 +104,7 @@ public final class RoundTripCounter {
             if (!StoreFixture.CACHED_TABLE_METHODS.contains(method.getName())
                     && !method.getName().equals("getGeneration")) {
                 String call = (awaitRoundTrip() + 1) + ". " + describeCall(method, arguments);
+                requestCount.addAndGet(countRequests(arguments));
                 Object result = method.invoke(table, arguments);
                 long readBytes = result instanceof List<?> values
                         ? values.stream()

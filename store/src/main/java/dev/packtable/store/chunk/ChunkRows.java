@@ -51,6 +51,11 @@ final class ChunkRows {
         return hasChecksum(row) ? row.endsWith(Codecs.encodeLongs(checksum)) : matchesId(row, chunk);
     }
 
+    /** {@code row} must have a checksum. */
+    static long getChecksum(ByteString row) {
+        return row.substring(CHECKSUM_OFFSET).asReadOnlyByteBuffer().getLong();
+    }
+
     static boolean hasChecksum(ByteString row) {
         return row.size() == CHECKSUM_OFFSET + Long.BYTES;
     }

@@ -10,8 +10,22 @@ import java.nio.ByteBuffer;
 public final class ChunkSequence {
     public static final int MAX_RUN_CHUNK_COUNT = 16;
 
-    private ByteString runPrefix = ByteString.EMPTY;
+    private ByteString runPrefix;
     private int chunkCount;
+
+    public ChunkSequence() {
+        runPrefix = ByteString.EMPTY;
+    }
+
+    /** The first runs of all sequences with an equal {@code localityKey} have one prefix. */
+    public ChunkSequence(ByteString localityKey) {
+        runPrefix = ChunkRows.getRunPrefix(ChunkRows.computeId(localityKey.asReadOnlyByteBuffer()));
+    }
+
+    /** Starts next to the current run of {@code other}. */
+    public ChunkSequence(ChunkSequence other) {
+        runPrefix = other.runPrefix;
+    }
 
     /** Returns whether the chunks belong to different runs. A chunk from before cluster version 4 belongs to none. */
     public static boolean isRunBoundary(ChunkAddress last, ChunkAddress next) {
@@ -25,9 +39,10 @@ public final class ChunkSequence {
 
     ByteString createRow(ByteBuffer chunk) {
         ByteString id = ChunkRows.computeId(chunk);
-        if (chunkCount++ % MAX_RUN_CHUNK_COUNT == 0) {
+        if (runPrefix.isEmpty() || (chunkCount > 0 && chunkCount % MAX_RUN_CHUNK_COUNT == 0)) {
             runPrefix = ChunkRows.getRunPrefix(id);
         }
+        chunkCount++;
         return ChunkRows.encode(runPrefix, id, chunk);
     }
 }

@@ -41,6 +41,7 @@ public final class ChunkStore {
     private final OffHeapChunkCache offHeapCache;
     private final Predicate<WriteId> isReferenced;
     private final BiPredicate<ByteString, ByteBuffer> cachedRowCheck;
+    private final boolean allowsRanges;
     private final BulkChunkReader bulkReader;
     private final ScanAdmission scanAdmission;
     private final Counter readBytes;
@@ -53,7 +54,7 @@ public final class ChunkStore {
             OffHeapChunkCache offHeapCache,
             Predicate<WriteId> isReferenced,
             StoreRuntime runtime) {
-        this(table, cache, offHeapCache, isReferenced, runtime, ChunkRows::matchesChecksum);
+        this(table, cache, offHeapCache, isReferenced, runtime, /* allowsRanges= */ true);
     }
 
     private ChunkStore(
@@ -62,8 +63,9 @@ public final class ChunkStore {
             OffHeapChunkCache offHeapCache,
             Predicate<WriteId> isReferenced,
             StoreRuntime runtime,
-            BiPredicate<ByteString, ByteBuffer> cachedRowCheck) {
-        this.cachedRowCheck = cachedRowCheck;
+            boolean allowsRanges) {
+        this.allowsRanges = allowsRanges;
+        cachedRowCheck = allowsRanges ? ChunkRows::matchesChecksum : ChunkRows::matchesId;
         this.runtime = runtime;
         this.isReferenced = isReferenced;
         this.table = table;
@@ -83,7 +85,7 @@ public final class ChunkStore {
 
     /** Returns a reader of the same table that uses {@code caches}, and verifies IDs instead of checksums. */
     public ChunkStore withCaches(StoreCaches caches) {
-        return new ChunkStore(table, caches.bulk(), caches.offHeap(), isReferenced, runtime, ChunkRows::matchesId);
+        return new ChunkStore(table, caches.bulk(), caches.offHeap(), isReferenced, runtime, /* allowsRanges= */ false);
     }
 
     public ChunkWriter createWriter(WriteId writeId) {
@@ -169,6 +171,21 @@ public final class ChunkStore {
     /** Reads chunks that will not be needed again, bypassing the cache, and verifies their IDs. */
     public List<byte[]> readOnce(List<ChunkAddress> addresses) {
         return resolveAll(addresses, stored -> readCells(stored, ChunkRows::matchesId));
+    }
+
+    /** Returns whether a checksum is enough for this reader, so that it may use {@link #readRanges}. */
+    public boolean allowsRanges() {
+        return allowsRanges;
+    }
+
+    /** Reads parts of chunks in one batch, bypassing the cache. */
+    public List<byte[]> readRanges(List<ChunkRange> ranges) {
+        return readTable(
+                ranges.stream()
+                        .map(range -> new ChunkAddress.Stored(range.chunk().key(), range.size()))
+                        .toList(),
+                _ -> table.readRanges(
+                        ranges.stream().map(ChunkRange::toCellRange).toList()));
     }
 
     /** Writes the chunks of {@code value} again and returns true, if {@code content} has their sizes and IDs. */

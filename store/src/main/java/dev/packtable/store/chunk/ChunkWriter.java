@@ -77,9 +77,14 @@ public final class ChunkWriter {
     }
 
     public StoredValue writeValue(ByteString content) {
+        return writeValue(content, this::write);
+    }
+
+    /** Like {@link #writeValue(ByteString)}, and passes each chunk to {@code partWriter}. */
+    public StoredValue writeValue(ByteString content, Function<byte[], ChunkPointer> partWriter) {
         return StoredValue.newBuilder()
                 .setWriteId(writeId)
-                .addAllParts(writeParts(content.asReadOnlyByteBuffer(), this::write))
+                .addAllParts(writeParts(content.asReadOnlyByteBuffer(), partWriter))
                 .build();
     }
 

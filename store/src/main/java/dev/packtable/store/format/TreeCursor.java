@@ -3,6 +3,7 @@ package dev.packtable.store.format;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import dev.packtable.store.TreeEntry;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.Paths;
@@ -84,6 +85,14 @@ public final class TreeCursor {
 
     public ObjectId getId() {
         return ObjectId.fromRaw(tree, nameEnd + 1);
+    }
+
+    /** Appends the entry to {@code output}, with {@code id} in place of its own. */
+    public void copyEntry(ObjectId id, ByteArrayOutputStream output) {
+        output.write(tree, start, nameEnd + 1 - start);
+        byte[] rawId = new byte[OBJECT_ID_LENGTH];
+        id.copyRawTo(rawId, 0);
+        output.writeBytes(rawId);
     }
 
     /** Returns whether this cursor's entry has the mode, name and ID of the entry of {@code other}. */

@@ -12,6 +12,7 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.segment.HeaderExtent;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import java.util.Collection;
@@ -104,7 +105,7 @@ final class HistoryReader {
     TreeCursor readTree(int number) {
         if (!hasRecentSegments && number != NO_NUMBER && loader.findContent(number) == null) {
             hasRecentSegments = true;
-            loader.runRelocating(current -> current.loadRecentSegments(this::isReachable));
+            loader.runRelocating(current -> current.loadRecentSegments(this::isReachable, HeaderExtent.ALL));
         }
         return new TreeCursor(number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)));
     }

@@ -17,6 +17,7 @@ import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.segment.HeaderExtent;
 import dev.packtable.store.support.ProgressCounter;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -64,7 +65,8 @@ final class DeltaResolver {
     void resolveThin(RepositoryState state, Map<ObjectId, NumberedObject> basesById) {
         var bases = List.copyOf(basesById.entrySet());
         if (!isParallel() && !bases.isEmpty()) {
-            state.getLoader().runRelocating(loader -> loader.loadRecentSegments(state::isProbablyNeeded));
+            state.getLoader()
+                    .runRelocating(loader -> loader.loadRecentSegments(state::isProbablyNeeded, HeaderExtent.OUTLINE));
             state.getLoader()
                     .loadObjects(
                             bases.stream().map(base -> base.getValue().number()).toList());

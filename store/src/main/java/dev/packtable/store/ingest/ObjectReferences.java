@@ -86,8 +86,11 @@ final class ObjectReferences {
 
     /** Looks up outside trees and loads their chunks in batches, so that reading them does not wait for each in turn. */
     void loadTrees(IntList externalHandles) {
-        Map<ObjectId, NumberedObject> trees = snapshot.findReachable(
-                externalHandles.intStream().mapToObj(this::getId).toList());
+        List<ObjectId> ids = externalHandles.intStream().mapToObj(this::getId).toList();
+        if (!ids.stream().allMatch(snapshot.getLoader()::isNumberCached)) {
+            snapshot.getLoader().loadTreeIndex();
+        }
+        Map<ObjectId, NumberedObject> trees = snapshot.findReachable(ids);
         reachableObjects.putAll(trees);
         snapshot.getLoader()
                 .loadContents(

@@ -90,7 +90,7 @@ record PushAttempt(
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = loader.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
         PushValidator validator = new PushValidator(services, snapshot, packIndex, match, commands);
-        PushedHistory history = validator.computeHistory(defects, progress);
+        PushedHistory history = validator.computeHistory(bases, defects, progress);
         // Git takes the empty tree to exist in every repository, so some clients never store or send it.
         if (validator.hasUnconnectedTip(history) && packIndex.tryAddEmptyTree()) {
             return run(Retry.fromStart(commands, retry.isFirst()));

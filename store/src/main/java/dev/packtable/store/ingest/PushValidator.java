@@ -20,8 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
 /** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */
 record PushValidator(
         StoreServices services, PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
-    PushedHistory computeHistory(PushDefects defects, ProgressListener progress) {
-        return PushedHistory.compute(snapshot, packIndex, match, defects, listTipIds(), progress);
+    PushedHistory computeHistory(ThinBases bases, PushDefects defects, ProgressListener progress) {
+        return PushedHistory.compute(snapshot, packIndex, bases, match, defects, listTipIds(), progress);
     }
 
     boolean hasUnconnectedTip(PushedHistory history) {

@@ -41,6 +41,8 @@ final class PushedHistory {
 
     private final PushSnapshot snapshot;
     private final SpooledPack pack;
+    private final PackIndex packIndex;
+    private final ThinBases bases;
     private final PoolMatch match;
     private final PushDefects defects;
     private final ObjectReferences references;
@@ -52,9 +54,12 @@ final class PushedHistory {
     private final BitSet checkedDuplicates = new BitSet();
     private final BitSet connectedDuplicates = new BitSet();
 
-    private PushedHistory(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, PushDefects defects) {
+    private PushedHistory(
+            PushSnapshot snapshot, PackIndex packIndex, ThinBases bases, PoolMatch match, PushDefects defects) {
         this.defects = defects;
         this.snapshot = snapshot;
+        this.packIndex = packIndex;
+        this.bases = bases;
         this.match = match;
         pack = packIndex.getPack();
         references = new ObjectReferences(snapshot, packIndex);
@@ -68,11 +73,12 @@ final class PushedHistory {
     static PushedHistory compute(
             PushSnapshot snapshot,
             PackIndex packIndex,
+            ThinBases bases,
             PoolMatch match,
             PushDefects defects,
             List<ObjectId> tipIds,
             ProgressListener progress) {
-        PushedHistory history = new PushedHistory(snapshot, packIndex, match, defects);
+        PushedHistory history = new PushedHistory(snapshot, packIndex, bases, match, defects);
         history.checkConnectivity(tipIds, progress);
         return history;
     }
@@ -180,9 +186,11 @@ final class PushedHistory {
     }
 
     TreeDiffer createDiffer(AtomicLong treeByteBudget) {
+        ContentReader reader = pack.createReader();
         return new TreeDiffer(
                 references,
-                pack.createReader(),
+                reader,
+                new PreviousTrees(packIndex, bases, reader),
                 treeByteBudget,
                 defects,
                 bytes -> pack.getReservation().growTo(Item.TREE_DIFF_BYTE, diffBytes.addAndGet(bytes)));

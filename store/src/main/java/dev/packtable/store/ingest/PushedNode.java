@@ -6,9 +6,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.RawParseUtils;
@@ -21,6 +20,8 @@ final class PushedNode {
     private static final byte[] COMMITTER_PREFIX = "committer ".getBytes(US_ASCII);
 
     private static final int ID_LINE_BYTES = Constants.OBJECT_ID_STRING_LENGTH + 1;
+    private static final int FIRST_PARENT_OFFSET = "tree ".length() + ID_LINE_BYTES;
+    private static final int PARENT_LINE_BYTES = PARENT_PREFIX.length + ID_LINE_BYTES;
 
     final int handle;
     final int type;
@@ -53,17 +54,25 @@ final class PushedNode {
 
     /** Parses a commit that has passed the fsck rules. */
     static PushedNode parseCommit(int entry, byte[] commit, ObjectReferences references) {
-        int offset = "tree ".length();
-        int tree = references.getHandle(ObjectId.fromString(commit, offset), OBJ_TREE);
-        IntList parents = new IntArrayList(1);
-        for (offset += ID_LINE_BYTES;
-                RawParseUtils.match(commit, offset, PARENT_PREFIX) >= 0;
-                offset += ID_LINE_BYTES) {
-            offset += PARENT_PREFIX.length;
-            parents.add(references.getHandle(ObjectId.fromString(commit, offset), OBJ_COMMIT));
-        }
+        int tree = references.getHandle(ObjectId.fromString(commit, "tree ".length()), OBJ_TREE);
+        int[] parents = listParentIds(commit)
+                .mapToInt(id -> references.getHandle(id, OBJ_COMMIT))
+                .toArray();
+        return new PushedNode(
+                entry,
+                OBJ_COMMIT,
+                tree,
+                parents,
+                parseTime(commit, FIRST_PARENT_OFFSET + parents.length * PARENT_LINE_BYTES));
+    }
 
-        return new PushedNode(entry, OBJ_COMMIT, tree, parents.toIntArray(), parseTime(commit, offset));
+    /** {@code commit} must have passed the fsck rules. */
+    static Stream<ObjectId> listParentIds(byte[] commit) {
+        return IntStream.iterate(
+                        FIRST_PARENT_OFFSET,
+                        offset -> RawParseUtils.match(commit, offset, PARENT_PREFIX) >= 0,
+                        offset -> offset + PARENT_LINE_BYTES)
+                .mapToObj(offset -> ObjectId.fromString(commit, offset + PARENT_PREFIX.length));
     }
 
     /** Parses a tag that has passed the fsck rules. */

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -92,6 +93,15 @@ final class ThinBases {
         }
         recordBases(loader.getPoolId(), bases);
         return true;
+    }
+
+    /** Returns the repository's object at which the delta chain of {@code entry} ends, if it does not end in the pack. */
+    Optional<ObjectId> findChainBaseId(int entry) {
+        int key = entry;
+        while (key >= 0) {
+            key = pack.getBaseKey(key);
+        }
+        return Optional.ofNullable(idsByKey.get(key));
     }
 
     private IntStream streamThinDeltas() {

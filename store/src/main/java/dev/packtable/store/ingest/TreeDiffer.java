@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
 final class TreeDiffer {
@@ -36,6 +37,7 @@ final class TreeDiffer {
     private final AtomicLong remainingTreeBytes;
     private final ObjectReferences references;
     private final ContentReader reader;
+    private final PreviousTrees previousTrees;
     private final PushDefects defects;
     private final ReservedEntryChecker reservedEntries;
     private final LongConsumer memoryReserver;
@@ -45,6 +47,7 @@ final class TreeDiffer {
     TreeDiffer(
             ObjectReferences references,
             ContentReader reader,
+            PreviousTrees previousTrees,
             AtomicLong remainingTreeBytes,
             PushDefects defects,
             LongConsumer memoryReserver) {
@@ -53,6 +56,7 @@ final class TreeDiffer {
         this.remainingTreeBytes = remainingTreeBytes;
         this.references = references;
         this.reader = reader;
+        this.previousTrees = previousTrees;
         reservedEntries = new ReservedEntryChecker(references, this::readFile);
     }
 
@@ -63,7 +67,7 @@ final class TreeDiffer {
         // A recursion would keep the trees of all levels in memory at once. A tree is visited at each level that it
         // occurs on, since its deepest path decides whether git can read it.
         Int2ObjectMap<Subtree> level = new Int2ObjectLinkedOpenHashMap<>(EXPECTED_LEVEL_SIZE);
-        diffTree(tree, parentTreeKeys, introduced, level);
+        diffTree(tree, parentTreeKeys, List.of(), introduced, level);
         for (int depth = 1; !level.isEmpty(); depth++) {
             if (depth > Limits.MAX_TREE_DEPTH) {
                 throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
@@ -73,7 +77,7 @@ final class TreeDiffer {
             for (Subtree subtree : level.values()) {
                 IntList keys = new IntArrayList(subtree.parentHandles());
                 keys.replaceAll(references::findContentKey);
-                diffTree(subtree.handle(), keys, introduced, nextLevel);
+                diffTree(subtree.handle(), keys, subtree.reconstructedParents(), introduced, nextLevel);
                 reserveMemory(introduced.size(), level.size() + nextLevel.size());
             }
             level = nextLevel;
@@ -93,17 +97,23 @@ final class TreeDiffer {
         IntList handles = new IntArrayList();
         level.forEach(subtree -> handles.addAll(subtree.parentHandles()));
         handles.removeIf(handle -> handle >= 0);
-        if (handles.size() > 1) {
+        if (!handles.isEmpty()) {
             references.loadTrees(handles);
         }
     }
 
-    private void diffTree(int tree, IntList parentTreeKeys, IntSet introduced, Int2ObjectMap<Subtree> subtrees) {
+    private void diffTree(
+            int tree,
+            IntList parentTreeKeys,
+            List<byte[]> reconstructedParents,
+            IntSet introduced,
+            Int2ObjectMap<Subtree> subtrees) {
         int key = references.findContentKey(tree);
         if (key == DeltaSource.NO_BASE || parentTreeKeys.contains(key)) {
             return;
         }
         List<TreeCursor> parents = openParentTrees(parentTreeKeys);
+        reconstructedParents.forEach(parent -> parents.add(new TreeCursor(parent)));
         for (TreeCursor cursor = new TreeCursor(readTree(key)); cursor.hasEntry(); cursor.advance()) {
             if (skipIfInherited(cursor, parents)) {
                 continue;
@@ -115,7 +125,7 @@ final class TreeDiffer {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
                 introduced.add(child);
                 if (cursor.isTree() && !subtrees.containsKey(child)) {
-                    subtrees.put(child, new Subtree(child, findParentSubtrees(cursor, parents)));
+                    subtrees.put(child, createSubtree(child, cursor, parents));
                 }
                 reserveMemory(introduced.size(), subtrees.size());
             }
@@ -165,15 +175,21 @@ final class TreeDiffer {
         return false;
     }
 
-    private IntList findParentSubtrees(TreeCursor cursor, List<TreeCursor> parents) {
-        IntList handles = new IntArrayList(parents.size());
+    private Subtree createSubtree(int handle, TreeCursor cursor, List<TreeCursor> parents) {
+        Subtree subtree = new Subtree(handle, new IntArrayList(parents.size()), new ArrayList<>());
         for (TreeCursor parent : parents) {
             if (parent.seekTo(cursor) && parent.isTree()) {
-                handles.add(references.getHandle(parent.getId(), OBJ_TREE));
+                ObjectId id = parent.getId();
+                byte[] reconstructed = previousTrees.findTree(id, handle);
+                if (reconstructed != null && !id.equals(cursor.getId())) {
+                    subtree.reconstructedParents().add(reconstructed);
+                } else {
+                    subtree.parentHandles().add(references.getHandle(id, OBJ_TREE));
+                }
             }
         }
-        return handles;
+        return subtree;
     }
 
-    private record Subtree(int handle, IntList parentHandles) {}
+    private record Subtree(int handle, IntList parentHandles, List<byte[]> reconstructedParents) {}
 }

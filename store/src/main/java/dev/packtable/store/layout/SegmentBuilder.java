@@ -1,5 +1,6 @@
 package dev.packtable.store.layout;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.ChunkWriter;
@@ -9,11 +10,12 @@ import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
-import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.SegmentWriter;
 import dev.packtable.store.support.Codecs;
@@ -39,6 +41,7 @@ public final class SegmentBuilder {
     private static final int REENCODED_ENTRY_OVERHEAD_BYTES = 200;
     private static final int REENCODE_BATCH_SIZE = 16;
     private static final int POSITION_BITS = 28;
+    private static final int ADJACENT_SEGMENT_COUNT = 40;
 
     private final SegmentContent content;
     private final SpooledPack pack;
@@ -70,7 +73,10 @@ public final class SegmentBuilder {
                 content.pack().getScratch(),
                 loader,
                 chunks,
-                content.storedEntries().cardinality());
+                content.storedEntries().cardinality(),
+                content.encoding().origin() == EntryEncoding.Origin.INPUT_SEGMENTS
+                        ? Threshold.EMBEDDED_COMPACTED_OBJECT_COUNT
+                        : Threshold.EMBEDDED_OBJECT_COUNT);
         appendEntries(loader, writer, content, progress);
         return finishSegment(chunks, writer, content.nodes(), content.superseded());
     }
@@ -78,7 +84,36 @@ public final class SegmentBuilder {
     /** Starts a segment for {@link #appendEntries} and {@link #finishSegment}. */
     public static SegmentWriter createWriter(
             PoolMetadata metadata, ScratchSpace scratch, ObjectLoader loader, ChunkWriter chunks, int maxObjectCount) {
-        return new SegmentWriter(chunks, scratch, maxObjectCount, metadata.getClusterVersion());
+        return createWriter(metadata, scratch, loader, chunks, maxObjectCount, Threshold.EMBEDDED_OBJECT_COUNT);
+    }
+
+    private static SegmentWriter createWriter(
+            PoolMetadata metadata,
+            ScratchSpace scratch,
+            ObjectLoader loader,
+            ChunkWriter chunks,
+            int maxObjectCount,
+            Threshold embeddedObjectCount) {
+        return new SegmentWriter(
+                chunks,
+                scratch,
+                maxObjectCount,
+                metadata.getClusterVersion(),
+                computeLocalityKey(loader),
+                chunks.getRuntime().exceeds(embeddedObjectCount, maxObjectCount));
+    }
+
+    /** The key changes with each compaction and as a backlog grows, so a busy pool's writes move from tablet to tablet. */
+    private static ByteString computeLocalityKey(ObjectLoader loader) {
+        List<SegmentEntry> segments = loader.getManifest().getSegments();
+        int compactedCount = segments.size();
+        while (compactedCount > 0 && !segments.get(compactedCount - 1).isCompacted()) {
+            compactedCount--;
+        }
+        return Codecs.encodeLongs(
+                loader.getPoolId().value(),
+                compactedCount == 0 ? 0 : segments.get(compactedCount - 1).getMaxRank(),
+                (segments.size() - compactedCount) / ADJACENT_SEGMENT_COUNT);
     }
 
     /** Writes the entries of {@code content}, without its graph nodes. */
@@ -234,12 +269,10 @@ public final class SegmentBuilder {
     public static Result finishSegment(
             ChunkWriter chunks, SegmentWriter writer, List<GraphNode> nodes, RoaringBitmap superseded) {
         SegmentHeader header = writer.finish(nodes);
-        StoredValue storedHeader = chunks.writeValue(header.toByteString());
+        SegmentRecord.Builder record = writer.writeHeader(header);
         chunks.flush();
         RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
-        SegmentRecord.Builder record = SegmentRecord.newBuilder()
-                .setHeader(storedHeader)
-                .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
+        record.setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
                 .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
                 .setObjectCount(numbers.getCardinality())
                 .setNodeCount(nodes.size())

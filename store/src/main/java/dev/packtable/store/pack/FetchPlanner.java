@@ -18,6 +18,7 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.segment.HeaderExtent;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -56,7 +57,10 @@ public final class FetchPlanner {
         if (request.deepen() instanceof Deepen.ByRevisions revisions) {
             otherIds.addAll(revisions.excludedIds());
         }
-        objects = new RequestedObjects(state, request.wants(), otherIds);
+        boolean isIncremental =
+                !request.haves().isEmpty() && request.shallowIds().isEmpty() && request.deepen() instanceof Deepen.None;
+        objects = new RequestedObjects(
+                state, request.wants(), otherIds, isIncremental ? HeaderExtent.TIP_NODES : HeaderExtent.ALL);
         wants = request.wants().stream().map(objects::getOrThrow).distinct().toList();
         clientShallows = objects.findCommits(request.shallowIds());
         shallow = computeBoundary();

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.segment.HeaderExtent;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,8 +26,11 @@ public final class Negotiation {
      */
     public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
         Set<ObjectId> common = new HashSet<>();
-        state.startTransfer(() -> common.addAll(
-                state.getLoader().findSomeNumbers(haves, state::isReachable).keySet()));
+        state.startTransfer(
+                HeaderExtent.TIP_NODES,
+                () -> common.addAll(state.getLoader()
+                        .findSomeNumbers(haves, state::isReachable)
+                        .keySet()));
         return common.isEmpty() ? state.findReachable(haves).keySet() : common;
     }
 
@@ -35,7 +39,7 @@ public final class Negotiation {
         if (commonIds.size() <= 1) {
             return commonIds;
         }
-        RequestedObjects objects = new RequestedObjects(state, List.of(), commonIds);
+        RequestedObjects objects = new RequestedObjects(state, List.of(), commonIds, HeaderExtent.TIP_NODES);
         Int2ObjectMap<List<Integer>> parentsByCommit = new Int2ObjectOpenHashMap<>();
         new Graph(state.getLoader())
                 .forEachNode(
@@ -55,7 +59,7 @@ public final class Negotiation {
 
     /** Returns whether each wanted commit reaches a have. That a have reaches a want is not enough, because the client may be shallow. */
     public static boolean hasCommonBase(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> haves) {
-        RequestedObjects objects = new RequestedObjects(state, wants, haves);
+        RequestedObjects objects = new RequestedObjects(state, wants, haves, HeaderExtent.TIP_NODES);
 
         RoaringBitmap bases = objects.findCommits(haves);
         if (bases.isEmpty()) {

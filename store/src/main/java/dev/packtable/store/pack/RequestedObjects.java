@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.segment.HeaderExtent;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,8 +23,9 @@ final class RequestedObjects {
     private final Map<ObjectId, NumberedObject> objects = new HashMap<>();
 
     /** Looks for wants among the refs first, so that a clone of many refs needs no index lookup. */
-    RequestedObjects(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> otherIds) {
-        state.startTransfer(() -> objects.putAll(state.findReachable(otherIds)));
+    RequestedObjects(
+            RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> otherIds, HeaderExtent extent) {
+        state.startTransfer(extent, () -> objects.putAll(state.findReachable(otherIds)));
         if (!wants.isEmpty()) {
             objects.putAll(state.findRefTargets(wants, (long) SCANNED_REFS_PER_WANT * wants.size()));
         }

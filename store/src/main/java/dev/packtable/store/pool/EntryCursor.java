@@ -2,9 +2,8 @@ package dev.packtable.store.pool;
 
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.pool.EntryReader.Position;
 import dev.packtable.store.segment.DataChunk;
-import dev.packtable.store.segment.DataChunkAddress;
-import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryCursor implements DeltaSource {
     private final ObjectLoader loader;
+    private final EntryReader entries;
     private final ChunkStore chunks;
     private final ScratchSpace scratch;
 
     /** The base of the last entry, if that is in the same chunk. */
     private @Nullable Position localBase;
 
-    private record Position(DataChunkAddress address, DataChunk chunk, int entry) {}
-
-    EntryCursor(ObjectLoader loader, ChunkStore chunks, ScratchSpace scratch) {
+    EntryCursor(ObjectLoader loader, EntryReader entries, ChunkStore chunks, ScratchSpace scratch) {
+        this.entries = entries;
         this.loader = loader;
         this.chunks = chunks;
         this.scratch = scratch;
@@ -33,7 +32,7 @@ final class EntryCursor implements DeltaSource {
     public Entry getEntry(int number) {
         Position position = localBase != null && localBase.chunk().getNumber(localBase.entry()) == number
                 ? localBase
-                : seekObject(number);
+                : entries.readEntry(number);
         DataChunk chunk = position.chunk();
         int baseEntry = chunk.getLocalBase(position.entry());
         localBase = baseEntry < 0 ? null : new Position(position.address(), chunk, baseEntry);
@@ -45,11 +44,5 @@ final class EntryCursor implements DeltaSource {
     @Override
     public @Nullable ByteBuffer findContent(int number) {
         return loader.findContent(number);
-    }
-
-    private Position seekObject(int number) {
-        ObjectLocation location = loader.locate(number);
-        return new Position(
-                location.chunk(), new DataChunk(chunks.read(location.chunk().data())), location.entry());
     }
 }

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkRangeReader;
 import dev.packtable.store.chunk.PagedValue;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
@@ -20,6 +21,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.GraphPage;
+import dev.packtable.store.segment.HeaderExtent;
 import dev.packtable.store.segment.LocalIndexTable;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.ObjectLocation;
@@ -37,8 +39,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +87,13 @@ public final class ObjectLoader implements DeltaSource {
     private final StoreServices services;
     private final PoolSnapshot snapshot;
     private final SegmentMap segments;
+    private final EntryReader entries;
+    private final InitialHeaders initialHeaders;
     private final boolean isSuccessor;
     private volatile @Nullable RoaringBitmap dead;
-    private volatile List<SegmentEntry> initialSegments = List.of();
+
     private volatile TipIndex tips = TipIndex.EMPTY;
+    private volatile boolean hasTreeIndex;
 
     /** The loader of the newest snapshot that {@link #callRelocating} has read. */
     private volatile @Nullable ObjectLoader successor;
@@ -99,7 +106,13 @@ public final class ObjectLoader implements DeltaSource {
         this.services = services;
         this.snapshot = snapshot;
         this.isSuccessor = isSuccessor;
-        segments = new SegmentMap(snapshot, services.chunks(), services.caches().derived());
+        segments = new SegmentMap(snapshot, services.chunks(), services.caches().derived(), services.runtime());
+        entries = new EntryReader(
+                segments,
+                services.chunks(),
+                new ChunkRangeReader(services.chunks(), services.caches().bulk(), services.runtime()),
+                () -> tips);
+        initialHeaders = new InitialHeaders(snapshot.manifest(), segments);
     }
 
     public PoolSnapshot getSnapshot() {
@@ -233,7 +246,7 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     /** Returns the page that {@link #locate} reads for {@code number}, if it needs one. */
-    Optional<ChunkAddress> findLocatorPage(int number) {
+    private Optional<ChunkAddress> findLocatorPage(int number) {
         SegmentEntry entry = getSegmentOrThrow(number);
         return tips.findTable(entry, number) != null
                 ? Optional.empty()
@@ -302,46 +315,50 @@ public final class ObjectLoader implements DeltaSource {
      * Reads in one batch the headers of the newest pushes for whose objects {@code isReachable} holds. A delta chain or walk would otherwise
      * find them one at a time.
      */
-    public void loadRecentSegments(IntPredicate isReachable) {
-        ignoreDataLoss(() -> loadSegments(getManifest().getSegments().reversed().stream()
+    public void loadRecentSegments(IntPredicate isReachable, HeaderExtent extent) {
+        ignoreDataLoss(() -> segments.loadHeaders(getManifest().getSegments().reversed().stream()
                 .limit(MAX_RECENT_HEADER_COUNT)
-                .filter(entry -> isReachable.test(entry.record().getMaxNumber()) && !segments.isLoaded(entry))
+                .filter(entry -> !segments.isLoaded(entry, extent)
+                        && isReachable.test(entry.record().getMaxNumber()))
+                .map(entry -> HeaderKey.of(entry, extent))
                 .toList()));
     }
 
     /**
-     * Selects the headers that a fetch or push of a member with {@code layoutGroup} probably needs and this process lacks, and
-     * returns whether there are any. Those are the member's own, or those of any member if the process has no header of the pool.
+     * Selects {@code extent} of the headers that a fetch or push of a member with {@code layoutGroup} probably needs and this process lacks,
+     * and returns whether there are any.
      */
-    public boolean selectInitialSegments(int layoutGroup) {
-        initialSegments = isCold()
-                ? getManifest().listOldestAndNewest()
-                : getManifest().listOldestAndNewest().stream()
-                        .filter(entry -> entry.record().hasLayoutGroup()
-                                && entry.record().getLayoutGroup() == layoutGroup
-                                && !segments.isLoaded(entry))
-                        .toList();
-        return !initialSegments.isEmpty();
-    }
-
-    private boolean isCold() {
-        return getManifest().getSegments().stream().noneMatch(segments::isLoaded);
+    public boolean selectInitialSegments(int layoutGroup, HeaderExtent extent) {
+        return initialHeaders.selectHeaders(layoutGroup, extent);
     }
 
     /** Reads the headers of {@link #selectInitialSegments} in one batch. */
     public void loadInitialSegments() {
-        loadSegments(initialSegments);
+        segments.loadScheduled();
+    }
+
+    /** Like {@link #loadTipIndex()}, for the local indexes that need no read. */
+    public void loadCachedTipIndex() {
+        loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), TipIndex.Scope.NONE);
     }
 
     /** Lets later reads find most objects of the pool's current trees without the object index or a locator, if those are few. */
     public void loadTipIndex() {
-        loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES));
+        loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), TipIndex.Scope.ALL);
+    }
+
+    /** Like {@link #loadTipIndex()}, for trees. A later call on this loader does nothing. */
+    public void loadTreeIndex() {
+        if (!hasTreeIndex) {
+            loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), TipIndex.Scope.TREES);
+            hasTreeIndex = true;
+        }
     }
 
     /** Like {@link #loadTipIndex()} for trees of any size that the cache can hold, and also loads their chunks. For a walk of whole trees. */
     public void loadTipTrees() {
         long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);
-        TipIndex index = loadTipIndex(maxBytes);
+        TipIndex index = loadTipIndex(maxBytes, TipIndex.Scope.ALL);
         ignoreDataLoss(() -> index.claimTreeChunks(maxBytes).stream()
                 .filter(address -> !isChunkCached(address))
                 .gather(Gatherers.windowFixed(2 * BATCH_SIZE))
@@ -358,15 +375,20 @@ public final class ObjectLoader implements DeltaSource {
         }
     }
 
-    private TipIndex loadTipIndex(long maxBytes) {
+    private TipIndex loadTipIndex(long maxBytes, TipIndex.Scope scope) {
         ignoreDataLoss(() -> {
-            loadSegments(isCold() ? getManifest().listOldestAndNewest() : initialSegments);
+            if (scope == TipIndex.Scope.NONE) {
+                segments.loadScheduled();
+            } else {
+                initialHeaders.loadWholeHeaders();
+            }
             tips = TipIndex.load(
                     getManifest().listOldestAndNewest(),
                     segments,
                     services.chunks(),
                     services.caches().derived(),
-                    maxBytes);
+                    maxBytes,
+                    scope);
         });
         return tips;
     }
@@ -377,7 +399,8 @@ public final class ObjectLoader implements DeltaSource {
                 services.caches().heapBytes() / CACHE_BYTES_PER_TIP_INDEX_BYTE);
     }
 
-    private static void ignoreDataLoss(Runnable speculativeRead) {
+    /** Runs a read of data that the request may not need. */
+    public static void ignoreDataLoss(Runnable speculativeRead) {
         try {
             speculativeRead.run();
         } catch (DataLossException _) {
@@ -449,8 +472,7 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     public ObjectInfo readInfo(int number) {
-        ObjectLocation location = locate(number);
-        return ObjectInfo.parse(readChunk(location.chunk().index()), location.entry());
+        return entries.readInfo(number);
     }
 
     public List<ObjectInfo> readInfos(ChunkSelection selection) {
@@ -463,6 +485,12 @@ public final class ObjectLoader implements DeltaSource {
     /** Returns the attributes of {@code numbers} by number. */
     public Int2ObjectMap<ObjectInfo> readInfos(RoaringBitmap numbers) {
         Int2ObjectMap<ObjectInfo> infos = new Int2ObjectOpenHashMap<>();
+        if (!services.runtime().exceeds(Threshold.SLICED_BATCH_OBJECT_COUNT, numbers.getCardinality())) {
+            IntList list = IntList.of(numbers.toArray());
+            createChainLoader(list.size()).loadObjects(List.of(), list);
+            list.forEach((int number) -> infos.put(number, readInfo(number)));
+            return infos;
+        }
         forEachLocalIndex(
                 numbers,
                 (localIndex, entries) -> entries.intStream()
@@ -525,7 +553,7 @@ public final class ObjectLoader implements DeltaSource {
 
     @Override
     public Entry getEntry(int number) {
-        return readEntry(locate(number));
+        return createCursor().getEntry(number);
     }
 
     public Entry readEntry(ObjectLocation location) {
@@ -579,26 +607,42 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     private EntryCursor createCursor() {
-        return new EntryCursor(this, services.chunks(), services.scratch());
+        return new EntryCursor(this, entries, services.chunks(), services.scratch());
     }
 
-    private void loadChains(List<Integer> numbers, List<Integer> numbersWithLocalIndex) {
-        runRelocating(current -> new DeltaChainLoader(
-                        current,
-                        current.segments,
-                        services.chunks(),
-                        services.runtime(),
-                        services.caches().heapBytes(),
-                        numbersWithLocalIndex)
-                .loadChains(numbers));
+    EntryReader.Position readPosition(int number) {
+        return entries.readEntry(number);
+    }
+
+    private void loadChains(List<Integer> numbers, List<Integer> infoNumbers) {
+        runRelocating(current -> current.createChainLoader(numbers.size()).loadObjects(numbers, infoNumbers));
+    }
+
+    private DeltaChainLoader createChainLoader(int objectCount) {
+        return new DeltaChainLoader(
+                this, entries, services.runtime(), services.caches().heapBytes(), objectCount);
     }
 
     private List<GraphNode> readStoredNodes(IntList numbers) {
-        List<SegmentEntry> entries =
-                numbers.intStream().mapToObj(segments::getSegmentOrThrow).toList();
-        loadSegments(entries);
+        if (numbers.size() > BATCH_SIZE || !services.chunks().allowsRanges()) {
+            return readPagedNodes(numbers);
+        }
+        Int2ObjectMap<GraphNode> tipNodes = initialHeaders.findTipNodes(numbers);
+        IntList otherNumbers = IntArrayList.toList(numbers.intStream().filter(number -> !tipNodes.containsKey(number)));
+        Iterator<GraphNode> others = otherNumbers.isEmpty()
+                ? Collections.emptyIterator()
+                : readPagedNodes(otherNumbers).iterator();
+        return numbers.intStream()
+                .mapToObj(number -> tipNodes.containsKey(number) ? tipNodes.get(number) : others.next())
+                .toList();
+    }
+
+    private List<GraphNode> readPagedNodes(IntList numbers) {
+        ignoreDataLoss(initialHeaders::completeTipNodeHeaders);
+        List<Segment> headers = segments.loadPageDirectories(
+                numbers.intStream().mapToObj(segments::getSegmentOrThrow).toList());
         List<List<ChunkAddress>> pages = IntStream.range(0, numbers.size())
-                .mapToObj(i -> getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
+                .mapToObj(i -> headers.get(i).getGraphPage(numbers.getInt(i)))
                 .toList();
         List<byte[]> parts = readChunks(pages.stream().flatMap(List::stream).toList());
         List<GraphNode> nodes = new ArrayList<>(numbers.size());

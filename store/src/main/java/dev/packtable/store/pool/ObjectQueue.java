@@ -7,8 +7,6 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
-import dev.packtable.store.segment.DataChunk;
-import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.ScratchSpace;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -83,14 +81,13 @@ final class ObjectQueue {
 
     /** Prefers the data chunk, which callers read next anyway, to its local index. */
     private long readSize(ObjectLoader current, int number) {
-        ObjectLocation location = current.locate(number);
-        DataChunk chunk = new DataChunk(current.readChunk(location.chunk().data()));
-        Payload payload = chunk.getPayload(location.entry());
-        if (chunk.getBaseNumber(location.entry()) == DeltaSource.NO_BASE) {
+        EntryReader.Position position = current.readPosition(number);
+        Payload payload = position.chunk().getPayload(position.entry());
+        if (position.chunk().getBaseNumber(position.entry()) == DeltaSource.NO_BASE) {
             return payload.inflatedSize();
         }
         return payload.inflatedSize() <= MAX_INFLATED_DELTA_BYTES
-                        && location.chunk().continuations().isEmpty()
+                        && position.address().continuations().isEmpty()
                 ? Deltas.getResultSize(payload.inflate(scratch))
                 : current.readInfo(number).size();
     }

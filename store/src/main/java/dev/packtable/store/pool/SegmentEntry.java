@@ -2,8 +2,6 @@ package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.SegmentRecord;
-import dev.packtable.store.segment.Segment;
-import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.VersionedCell;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the key of the segment's metadata cell
  * @param version the version of that cell
  */
-public record SegmentEntry(ByteString key, long version, SegmentRecord record) implements SharedCache.Key<Segment> {
+public record SegmentEntry(ByteString key, long version, SegmentRecord record) {
     public static final Comparator<SegmentEntry> OLDEST_FIRST = Comparator.comparingLong(SegmentEntry::getMinRank);
 
     static SegmentEntry parse(VersionedCell cell) {
@@ -51,11 +49,6 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) i
 
     boolean isInRange(int number) {
         return record.getMinNumber() <= number && number <= record.getMaxNumber();
-    }
-
-    @Override
-    public int getSizeBytes(Segment value) {
-        return value.getHeapBytes();
     }
 
     @Override

@@ -1,8 +1,11 @@
 package dev.packtable.store.pool;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.segment.HeaderExtent;
 import dev.packtable.store.segment.LocalIndexTable;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.Segment;
@@ -28,24 +31,43 @@ import org.roaringbitmap.RoaringBitmap;
 record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
     static final TipIndex EMPTY = new TipIndex(Map.of());
 
+    /** Which local indexes {@link #load} may read. It also covers those that a header embeds, and the cached tables. */
+    enum Scope {
+        NONE,
+        /** Leaves the blobs of a segment to its entry directory, if it has one. */
+        TREES,
+        ALL
+    }
+
     /**
      * Covers the loaded segments among {@code entries} whose local indexes fit {@code maxBytes}, or else those of their trees, with
      * at most one round trip. A process that has the tip tree reads none of a segment with several layout groups, which has
      * mostly the objects of other members.
      */
     static TipIndex load(
-            List<SegmentEntry> entries, SegmentMap segments, ChunkStore chunks, SharedCache cache, long maxBytes) {
-        List<SegmentEntry> candidates = entries.reversed().stream()
-                .filter(segments::isLoaded)
+            List<SegmentEntry> entries,
+            SegmentMap segments,
+            ChunkStore chunks,
+            SharedCache cache,
+            long maxBytes,
+            Scope scope) {
+        Map<SegmentEntry, Segment> headers = new LinkedHashMap<>();
+        for (SegmentEntry entry : entries.reversed()) {
+            Segment header = segments.findHeader(entry, HeaderExtent.OUTLINE);
+            if (header != null && header.hasPages()) {
+                headers.put(entry, header);
+            }
+        }
+        List<SegmentEntry> candidates = headers.keySet().stream()
                 .sorted(Comparator.comparing(
-                        entry -> !segments.getSegment(entry).hasTipTree()))
+                        entry -> !requireNonNull(headers.get(entry)).hasTipTree()))
                 .toList();
         List<TableKey> keys = new ArrayList<>();
         long remainingBytes = maxBytes;
         boolean isTipTreeNew = false;
 
         for (SegmentEntry entry : candidates) {
-            Segment segment = segments.getSegment(entry);
+            Segment segment = requireNonNull(headers.get(entry));
             for (TableKey key : List.of(
                     new TableKey(entry, /* isTreesOnly= */ false), new TableKey(entry, /* isTreesOnly= */ true))) {
                 if (cache.contains(key)) {
@@ -55,8 +77,10 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
                 List<ChunkAddress> localIndexes = segment.listTipIndexes(key.isTreesOnly());
                 long sizeBytes =
                         localIndexes.stream().mapToLong(ChunkAddress::size).sum();
-                if (sizeBytes > 0 && sizeBytes <= remainingBytes) {
-
+                boolean isInScope = scope == Scope.ALL
+                        || (scope == Scope.TREES && (key.isTreesOnly() || segment.getDirectory() == null))
+                        || localIndexes.stream().allMatch(ChunkAddress.Inline.class::isInstance);
+                if (sizeBytes > 0 && sizeBytes <= remainingBytes && isInScope) {
                     isTipTreeNew |= segment.hasTipTree();
                     if (isTipTreeNew
                             || entry.record().hasLayoutGroup()
@@ -68,7 +92,7 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
                 }
             }
         }
-        List<LocalIndexTable> tables = cache.getAll(keys, missing -> readTables(missing, segments, chunks));
+        List<LocalIndexTable> tables = cache.getAll(keys, missing -> readTables(missing, headers, chunks));
         Map<SegmentEntry, LocalIndexTable> tablesBySegment = new LinkedHashMap<>();
         for (int i = 0; i < keys.size(); i++) {
             tablesBySegment.put(keys.get(i).entry(), tables.get(i));
@@ -123,9 +147,10 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
         return addresses;
     }
 
-    private static List<LocalIndexTable> readTables(List<TableKey> keys, SegmentMap segments, ChunkStore chunks) {
+    private static List<LocalIndexTable> readTables(
+            List<TableKey> keys, Map<SegmentEntry, Segment> headers, ChunkStore chunks) {
         List<List<ChunkAddress>> addresses = keys.stream()
-                .map(key -> segments.getSegment(key.entry()).listTipIndexes(key.isTreesOnly()))
+                .map(key -> requireNonNull(headers.get(key.entry())).listTipIndexes(key.isTreesOnly()))
                 .toList();
         List<byte[]> localIndexes =
                 chunks.readAll(addresses.stream().flatMap(List::stream).toList());
@@ -134,7 +159,7 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
         for (int i = 0; i < keys.size(); i++) {
             int end = start + addresses.get(i).size();
             tables.add(new LocalIndexTable(
-                    segments.getSegment(keys.get(i).entry()),
+                    requireNonNull(headers.get(keys.get(i).entry())),
                     keys.get(i).isTreesOnly(),
                     localIndexes.subList(start, end)));
             start = end;

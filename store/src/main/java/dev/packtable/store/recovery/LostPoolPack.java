@@ -1,15 +1,14 @@
 package dev.packtable.store.recovery;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.proto.DataChunkRecord;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
 import java.io.IOException;
@@ -31,8 +30,9 @@ public record LostPoolPack(ChunkStore chunks) {
         List<EntryRun> runs = new ArrayList<>();
         for (CellKey key : keys) {
             tryRead(new ChunkAddress.Stored(key, /* size= */ 0)).flatMap(LostPoolPack::tryParseHeader).stream()
-                    .flatMap(header -> header.getDataChunksList().stream())
-                    .forEach(record -> findRun(key.column(), record).ifPresent(runs::add));
+                    .flatMap(header -> header.getDataChunksList().stream()
+                            .map(record -> DataChunkAddress.of(key.column(), record, header.getTrailingChunk())))
+                    .forEach(chunk -> findRun(chunk).ifPresent(runs::add));
         }
         int objectCount = runs.stream().mapToInt(EntryRun::entryCount).sum();
         if (objectCount > 0) {
@@ -51,11 +51,9 @@ public record LostPoolPack(ChunkStore chunks) {
         }
     }
 
-    private Optional<EntryRun> findRun(ByteString writeId, DataChunkRecord record) {
-        ChunkAddress data = ChunkAddress.of(writeId, record.getData());
-        List<ChunkAddress> continuations = record.getContinuationsList().stream()
-                .map(part -> ChunkAddress.of(writeId, part))
-                .toList();
+    private Optional<EntryRun> findRun(DataChunkAddress chunk) {
+        ChunkAddress data = chunk.data();
+        List<ChunkAddress> continuations = chunk.continuations();
         return tryRead(data)
                 .filter(_ ->
                         continuations.stream().allMatch(part -> tryRead(part).isPresent()))

@@ -28,6 +28,7 @@ import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.segment.HeaderExtent;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
@@ -408,8 +409,8 @@ public final class RepositoryState {
      * Runs {@code firstReads} of a fetch or push. If this process lacks headers that it probably needs, they run in parallel, and their first
      * round trip also loads the refs, the stored bitmaps and the segment headers. See journal/cold-fetches.md.
      */
-    public void startTransfer(Runnable... firstReads) {
-        if (isBusy() || !loader.selectInitialSegments(id.getLayoutGroup())) {
+    public void startTransfer(HeaderExtent extent, Runnable... firstReads) {
+        if (isBusy() || !loader.selectInitialSegments(id.getLayoutGroup(), extent)) {
             Stream.of(firstReads).forEach(Runnable::run);
             return;
         }

@@ -87,6 +87,24 @@ public enum Threshold {
     UNTHROTTLED_SEGMENT_COUNT(4096),
     /** A segment embeds this many bytes of chunks in its header. */
     INLINE_CHUNK_BYTES(64 << 10),
+    /** The first chunk of a segment without a directory takes no blob beyond this size, so that its trees can be read without them. */
+    LEADING_CHUNK_BYTES(4 << 10),
+    /** A segment of more objects has an entry directory, and embeds no data. */
+    EMBEDDED_OBJECT_COUNT(512),
+    /** The same for a compacted segment, which many more requests read in part. */
+    EMBEDDED_COMPACTED_OBJECT_COUNT(128),
+    /** The directory of a larger segment lists only its tip tree. */
+    FULLY_LISTED_OBJECT_COUNT(65_536),
+    /** A directory lists up to this many objects. */
+    DIRECTORY_ROW_COUNT(131_072),
+    /** The rows of a directory that are read and verified together. */
+    DIRECTORY_PAGE_ROW_COUNT(32),
+    /** A slice of a data chunk ends with the first delta tree that gives it this size. */
+    SLICE_BYTES(1 << 10),
+    /** A batch of more objects reads whole chunks. */
+    SLICED_BATCH_OBJECT_COUNT(64),
+    /** A process reads a whole chunk once it has read ranges of it in more round trips. */
+    RANGE_READ_COUNT(4),
     /** A push reads the local indexes of the tip tree up to this size, 27,000 objects. More cost more than the round trips that they save. */
     PUSH_TIP_INDEX_BYTES(1 << 20),
     /** A walk of whole trees reads the local indexes of the tip tree up to this size, and as many bytes of its trees. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 public final class DataChunk {
     private static final int NUMBER_COLUMN = 1;
     private static final int BASE_COLUMN = 2;
+    static final int ROW_BYTES = 3 * Integer.BYTES;
 
     private final RecordPage page;
 

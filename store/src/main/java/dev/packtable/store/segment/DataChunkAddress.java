@@ -1,9 +1,12 @@
 package dev.packtable.store.segment;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.proto.ChunkPointer;
+import dev.packtable.store.proto.DataChunkRecord;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.CellKey;
 import java.nio.ByteBuffer;
@@ -20,6 +23,28 @@ import java.util.stream.Stream;
  */
 public record DataChunkAddress(
         ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations, List<Integer> chainBases) {
+    static DataChunkAddress of(ByteString writeId, DataChunkRecord record) {
+        return of(writeId, record, ByteString.EMPTY);
+    }
+
+    /** {@code trailingChunk} is that of the header with {@code record}. */
+    public static DataChunkAddress of(ByteString writeId, DataChunkRecord record, ByteString trailingChunk) {
+        return new DataChunkAddress(
+                record.getData().getSourceCase() == ChunkPointer.SourceCase.SOURCE_NOT_SET
+                        ? new ChunkAddress.Inline(trailingChunk.toByteArray())
+                        : ChunkAddress.of(writeId, record.getData()),
+                ChunkAddress.of(writeId, record.getIndex()),
+                record.getContinuationsList().stream()
+                        .map(part -> ChunkAddress.of(writeId, part))
+                        .toList(),
+                record.getChainBasesList());
+    }
+
+    /** Returns whether {@link #data} is empty, because it is the trailing chunk of a header of which only the outline was read. */
+    public boolean isDataOmitted() {
+        return data.size() == 0;
+    }
+
     /**
      * Returns what {@link DataChunk#findExternalBase} would, without the chunk, or {@link DeltaSource#NO_BASE} if the header does
      * not say.

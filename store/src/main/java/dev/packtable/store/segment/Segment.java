@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
@@ -27,12 +28,18 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
-/** The parsed header of a segment, through which its pages are read on demand. Thread-safe. */
+/**
+ * The parsed header of a segment, through which its pages are read on demand. Thread-safe. One that was parsed from a smaller
+ * {@link HeaderExtent} answers only what that extent describes.
+ */
 public final class Segment {
     private static final int PAGE_BATCH_SIZE = 32;
 
     private final ChunkStore chunks;
     private final List<ChunkAddress> headerParts;
+    private final int headerBytes;
+    private final List<GraphNode> tipNodes;
+    private final @Nullable EntryDirectory directory;
     private final RoaringBitmap numbers;
     private final ByteString externalBases;
     private final ByteString crossChunkBases;
@@ -49,17 +56,14 @@ public final class Segment {
         ByteString writeId = pointer.getWriteId();
         this.chunks = chunks;
         headerParts = ChunkAddress.listParts(pointer);
-        numbers = Codecs.decodeBitmap(header.getNumbers());
+        headerBytes = header.getSerializedSize();
+        tipNodes = header.getTipNodesList();
+        directory = header.hasDirectory() ? new EntryDirectory(writeId, header.getDirectory()) : null;
+        numbers = header.getNumbers().isEmpty() ? new RoaringBitmap() : Codecs.decodeBitmap(header.getNumbers());
         externalBases = header.getExternalBases();
         crossChunkBases = header.getCrossChunkBases();
         dataChunks = header.getDataChunksList().stream()
-                .map(chunk -> new DataChunkAddress(
-                        ChunkAddress.of(writeId, chunk.getData()),
-                        ChunkAddress.of(writeId, chunk.getIndex()),
-                        chunk.getContinuationsList().stream()
-                                .map(part -> ChunkAddress.of(writeId, part))
-                                .toList(),
-                        chunk.getChainBasesList()))
+                .map(chunk -> DataChunkAddress.of(writeId, chunk, header.getTrailingChunk()))
                 .toList();
         tipTreeChunkIndexes = IntArrayList.toList(IntStream.range(0, dataChunks.size())
                 .filter(i -> header.getDataChunks(i).getHasTipTreeObjects()));
@@ -91,12 +95,17 @@ public final class Segment {
         return 600
                 + 130 * addressCount
                 + numbers.getCardinality() / Byte.SIZE
-                + headerParts.stream().mapToInt(ChunkAddress::size).sum();
+                + 300 * tipNodes.size()
+                + (directory == null ? 1 : 2) * headerBytes;
     }
 
-    /** Returns the cells of the header, the locator and the graph data. */
+    /** Returns the cells of the header, the locator, the graph data and the directory. */
     public List<CellKey> listMetadataKeys() {
-        return ChunkAddress.listKeys(Stream.of(headerParts, locator.pages(), graph.listChunks())
+        return ChunkAddress.listKeys(Stream.of(
+                        headerParts,
+                        locator.pages(),
+                        graph.listChunks(),
+                        directory == null ? List.<ChunkAddress>of() : directory.listChunks())
                 .flatMap(List::stream)
                 .toList());
     }
@@ -105,6 +114,25 @@ public final class Segment {
         List<CellKey> keys = new ArrayList<>(listMetadataKeys());
         dataChunks.forEach(chunk -> keys.addAll(chunk.listKeys()));
         return keys;
+    }
+
+    /** Returns whether the parsed extent lists the data chunks, locator pages and graph pages. */
+    public boolean hasPages() {
+        return !dataChunks.isEmpty();
+    }
+
+    public @Nullable EntryDirectory getDirectory() {
+        return directory;
+    }
+
+    /** Returns the node of {@code number} if the header repeats it. */
+    public @Nullable GraphNode findTipNode(int number) {
+        for (GraphNode node : tipNodes) {
+            if (node.getNumber() == number) {
+                return node;
+            }
+        }
+        return null;
     }
 
     public boolean hasTipTree() {

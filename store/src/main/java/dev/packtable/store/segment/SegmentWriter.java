@@ -1,7 +1,9 @@
 package dev.packtable.store.segment;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.chunk.ChunkSequence;
@@ -12,13 +14,18 @@ import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.DataChunkRecord;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.HeaderPrefix;
 import dev.packtable.store.proto.PageRecord;
 import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.ClusterVersion;
+import dev.packtable.table.ValueChecksum;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
@@ -26,9 +33,11 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -54,21 +63,50 @@ public final class SegmentWriter {
     private final boolean canWriteRuns;
     private final boolean writesChainBases;
     private final boolean writesReadHints;
-    private final ChunkSequence dataSequence = new ChunkSequence();
-    private final ChunkSequence indexSequence = new ChunkSequence();
-    private final ChunkSequence pageSequence = new ChunkSequence();
+    private final ChunkSequence dataSequence;
+    private final ChunkSequence indexSequence;
+    private final ChunkSequence pageSequence;
+    private final ChunkSequence headerSequence;
+    private final TipNodeSelector tipNodes = new TipNodeSelector();
+
+    /** Null if the segment embeds its first chunks instead. */
+    private final @Nullable EntryDirectoryWriter directory;
+
+    private final boolean listsAllEntries;
     private int inlineBytes;
     private boolean hasTipTreeObjects;
     private boolean hasTrees;
     private int lastGroup;
     private boolean hasSeveralGroups;
 
-    public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount, int clusterVersion) {
+    /**
+     * {@code localityKey} and {@code hasDirectory} take effect from cluster version 4.
+     *
+     * @param localityKey the first chunks of all segments with an equal key are adjacent, so one storage request reads them
+     * @param hasDirectory whether to write an {@link EntryDirectory} instead of embedding data in the header
+     */
+    public SegmentWriter(
+            ChunkWriter chunks,
+            ScratchSpace scratch,
+            int expectedObjectCount,
+            int clusterVersion,
+            ByteString localityKey,
+            boolean hasDirectory) {
+        StoreRuntime runtime = chunks.getRuntime();
+        dataSequence = new ChunkSequence(localityKey);
+        indexSequence = new ChunkSequence(dataSequence);
+        pageSequence = new ChunkSequence(dataSequence);
+        headerSequence = new ChunkSequence(dataSequence);
         canSplitPages = ClusterVersion.V3.isEnabledAt(clusterVersion);
         canWriteRuns = ClusterVersion.V4.isEnabledAt(clusterVersion);
         writesReadHints = ClusterVersion.V4.isEnabledAt(clusterVersion);
         writesChainBases =
                 writesReadHints && !chunks.getRuntime().exceeds(Threshold.CHAIN_BASE_OBJECT_COUNT, expectedObjectCount);
+        directory = writesReadHints && hasDirectory
+                ? new EntryDirectoryWriter(runtime, scratch, expectedObjectCount)
+                : null;
+        listsAllEntries =
+                directory != null && !runtime.exceeds(Threshold.FULLY_LISTED_OBJECT_COUNT, expectedObjectCount);
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
@@ -81,7 +119,8 @@ public final class SegmentWriter {
         ByteBuffer payload = entry.payload().deflated();
         long entryBytes = (long) payload.remaining() + MAX_ENTRY_OVERHEAD_BYTES;
         if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, dataChunk.getSizeBytes() + entryBytes)
-                || dataChunk.getRowCount() == LocatorPage.MAX_ENTRIES_PER_CHUNK) {
+                || dataChunk.getRowCount() == LocatorPage.MAX_ENTRIES_PER_CHUNK
+                || (type == OBJ_BLOB && endsLeadingChunk(entryBytes))) {
             finishChunk(List.of());
         }
         hasSeveralGroups |= locatorRows.position() > 0 && info.group() != lastGroup;
@@ -90,12 +129,24 @@ public final class SegmentWriter {
         locatorRows.put(LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type));
         localIndex.writeBytes(info.encode());
         hasTipTreeObjects |= isInTipTree;
+        if (isInTipTree && type == OBJ_TREE) {
+            tipNodes.addTipTree(number);
+        }
         addEntryHeader(number, type, entry, baseId);
         if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, entryBytes)) {
             finishChunk(chunks.writeParts(payload, part -> writeChunk(part, dataSequence)));
         } else {
             dataChunk.append(payload);
         }
+    }
+
+    private boolean endsLeadingChunk(long blobBytes) {
+        return writesReadHints
+                && directory == null
+                && hasTrees
+                && !hasSeveralGroups
+                && header.getDataChunksCount() == 0
+                && chunks.getRuntime().exceeds(Threshold.LEADING_CHUNK_BYTES, dataChunk.getSizeBytes() + blobBytes);
     }
 
     /** Tells that the next objects have other readers than the previous ones, so they should not share a chunk. */
@@ -110,7 +161,7 @@ public final class SegmentWriter {
         return writesReadHints && !hasSeveralGroups ? OptionalInt.of(lastGroup) : OptionalInt.empty();
     }
 
-    /** Writes the rest, and returns the header, which the caller stores. {@code nodes} must be sorted by number. */
+    /** Writes the rest, and returns the header for {@link #writeHeader}. {@code nodes} must be sorted by number. */
     public SegmentHeader finish(List<GraphNode> nodes) {
         finishChunk(List.of());
         writeGraphPages(nodes);
@@ -122,10 +173,39 @@ public final class SegmentWriter {
             header.addLocatorPages(storePage(LocatorPage.getRowNumber(rows[0]), LocatorPage.encode(rows)));
             numbers.add(Arrays.stream(rows).mapToInt(LocatorPage::getRowNumber).toArray());
         }
+        if (writesReadHints) {
+            header.addAllTipNodes(tipNodes.selectNodes(nodes));
+        }
+        if (directory != null && !directory.isEmpty()) {
+            header.setDirectory(
+                    directory.finish(writesChainBases, refDeltaBases, chunk -> writeChunk(chunk, headerSequence)));
+        }
         return header.setNumbers(Codecs.encodeBitmap(numbers))
                 .setCrossChunkBases(Codecs.encodeBitmap(refDeltaBases))
                 .setExternalBases(Codecs.encodeBitmap(RoaringBitmap.andNot(refDeltaBases, numbers)))
                 .build();
+    }
+
+    /** Writes {@code finished}, the result of {@link #finish}, and returns a record that points to it and to its prefixes. */
+    public SegmentRecord.Builder writeHeader(SegmentHeader finished) {
+        List<ByteString> parts = HeaderExtent.encodeParts(finished);
+        ByteString content = ByteString.copyFrom(parts);
+        StoredValue value = chunks.writeValue(content, part -> writeChunk(part, headerSequence));
+        SegmentRecord.Builder record = SegmentRecord.newBuilder().setHeader(value);
+        if (writesReadHints) {
+            createPrefix(parts.getFirst(), value).ifPresent(record::setTipNodes);
+            createPrefix(parts.getFirst().concat(parts.get(1)), value).ifPresent(record::setOutline);
+        }
+        return record;
+    }
+
+    private static Optional<HeaderPrefix> createPrefix(ByteString prefix, StoredValue header) {
+        return prefix.isEmpty() || prefix.size() >= header.getParts(0).getSize()
+                ? Optional.empty()
+                : Optional.of(HeaderPrefix.newBuilder()
+                        .setSize(prefix.size())
+                        .setChecksum(ValueChecksum.compute(prefix.asReadOnlyByteBuffer()))
+                        .build());
     }
 
     private void addEntryHeader(int number, int type, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
@@ -158,18 +238,23 @@ public final class SegmentWriter {
             throw new InvalidRequestException(
                     "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
         }
+        byte[] data = dataChunk.build();
+        byte[] index = localIndex.toByteArray();
         DataChunkRecord.Builder record = DataChunkRecord.newBuilder()
-                .setData(storeChunk(dataChunk.build(), dataSequence))
-                .setIndex(storeChunk(localIndex.toByteArray(), indexSequence))
+                .setData(storeData(data))
+                .setIndex(directory == null ? storeChunk(index, indexSequence) : writeChunk(index, indexSequence))
                 .addAllContinuations(continuations)
                 .setHasTipTreeObjects(hasTipTreeObjects)
                 .setHasTrees(writesReadHints && hasTrees);
         if (writesChainBases
-                && record.getData().hasId()
+                && !record.getData().hasInlineContent()
                 && chainBases.intStream().anyMatch(base -> base > 0)) {
             record.addAllChainBases(chainBases);
         }
         header.addDataChunks(record);
+        if (directory != null && (listsAllEntries || hasTipTreeObjects)) {
+            directory.addChunk(record.build(), data, index);
+        }
         hasTipTreeObjects = false;
         hasTrees = false;
         localIndex.reset();
@@ -178,10 +263,28 @@ public final class SegmentWriter {
         chainBases.clear();
     }
 
+    /** One later chunk without trees trails the header, since most readers of the first chunk do not need it. */
+    private ChunkPointer storeData(byte[] data) {
+        if (directory != null) {
+            return writeChunk(data, dataSequence);
+        }
+        if (!writesReadHints || hasTrees || header.getDataChunksCount() == 0) {
+            return storeChunk(data, dataSequence);
+        }
+        if (!header.getTrailingChunk().isEmpty()
+                || chunks.getRuntime().exceeds(Threshold.INLINE_CHUNK_BYTES, data.length)) {
+            return writeChunk(data, dataSequence);
+        }
+        header.setTrailingChunk(UnsafeByteOperations.unsafeWrap(data));
+        return ChunkPointer.newBuilder().setSize(data.length).build();
+    }
+
     private void writeGraphPages(List<GraphNode> nodes) {
         RecordPage.Builder page = new RecordPage.Builder();
         for (int i = 0; i < nodes.size(); i++) {
-            GraphPage.appendNode(page, nodes.get(i));
+            GraphNode node = nodes.get(i);
+            GraphPage.appendNode(page, node);
+            tipNodes.addNode(node);
             if (page.getSizeBytes() >= GraphPage.TARGET_BYTES
                     || i == nodes.size() - 1
                     || (long) page.getSizeBytes() + GraphPage.getMaxAddedBytes(nodes.get(i + 1))

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 public final class RecordPage {
     private static final VarHandle INT_VIEW =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+    public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private final byte[] bytes;
     private final int rowCount;

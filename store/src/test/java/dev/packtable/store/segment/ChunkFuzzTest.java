@@ -5,6 +5,7 @@ import static dev.packtable.store.format.DeltaSource.NO_BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
@@ -106,7 +107,13 @@ public final class ChunkFuzzTest {
 
     private static StoredValue writeSegment(InMemoryContentTable table, List<TestObject> objects) {
         ChunkWriter chunkWriter = createChunkStore(table).createWriter(new WriteId(new PoolId(1), 1, 1));
-        SegmentWriter writer = new SegmentWriter(chunkWriter, SCRATCH, objects.size(), /* clusterVersion= */ 3);
+        SegmentWriter writer = new SegmentWriter(
+                chunkWriter,
+                SCRATCH,
+                objects.size(),
+                /* clusterVersion= */ 3,
+                ByteString.EMPTY,
+                /* hasDirectory= */ false);
         objects.forEach(object -> writer.addObject(object.info(), false, object.entry(), ObjectId::zeroId));
         SegmentHeader header = writer.finish(objects.stream()
                 .map(TestObject::createNode)

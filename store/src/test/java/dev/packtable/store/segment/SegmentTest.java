@@ -121,7 +121,9 @@ class SegmentTest {
                         chunkWriter,
                         new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
                         0,
-                        clusterVersion)
+                        clusterVersion,
+                        ByteString.EMPTY,
+                        /* hasDirectory= */ false)
                 .finish(nodes);
         chunkWriter.flush();
         return header;
@@ -150,7 +152,9 @@ class SegmentTest {
                 chunkWriter,
                 new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
                 OBJECT_COUNT,
-                /* clusterVersion= */ 3);
+                /* clusterVersion= */ 3,
+                ByteString.EMPTY,
+                /* hasDirectory= */ false);
         DeltaSource.Entry entry = new DeltaSource.Entry(DeltaSource.NO_BASE, new Payload(ByteBuffer.allocate(100), 0));
         for (int number : IntArrays.shuffle(IntStream.range(0, OBJECT_COUNT).toArray(), new Random(1))) {
             ObjectInfo info = new ObjectInfo(ObjectId.zeroId(), number, 0, DeltaSource.NO_BASE, 0, 0, getType(number));
