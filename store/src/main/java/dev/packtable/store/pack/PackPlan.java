@@ -156,6 +156,10 @@ final class PackPlan {
                 : COMPRESSION_LEVEL;
     }
 
+    Shape getShape() {
+        return shape;
+    }
+
     boolean isThin() {
         return !clientBases.isEmpty();
     }

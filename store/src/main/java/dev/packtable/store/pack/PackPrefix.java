@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * The start of a pack, which the packs of other requests can have too.
@@ -20,6 +22,8 @@ record PackPrefix(int chunkCount, ByteString fingerprint) {
 
     /** Bounds the number of a pack's prefixes. */
     private static final int PACK_BYTES_PER_MIN_STEP_BYTE = 32;
+
+    private static final int MIN_SNAPSHOT_STEP_COUNT = 8;
 
     interface Listener {
         /** Runs after each chunk and after the last entry, unless the pack has been planned again. */
@@ -44,7 +48,7 @@ record PackPrefix(int chunkCount, ByteString fingerprint) {
         long stepBytes = 0;
         for (var segment : plan.getSelectionsBySegment().entrySet()) {
             digest.update(segment.getKey().getWriteId().asReadOnlyByteBuffer());
-            for (List<ChunkSelection> step : splitAtFirstPartialChunk(segment.getValue())) {
+            for (List<ChunkSelection> step : splitIntoSteps(segment.getValue(), plan.getShape())) {
                 addLongs(digest, step.size());
                 step.forEach(selection -> addSelection(digest, selection));
                 chunkCount += step.size();
@@ -58,10 +62,17 @@ record PackPrefix(int chunkCount, ByteString fingerprint) {
         return prefixes;
     }
 
-    private static List<List<ChunkSelection>> splitAtFirstPartialChunk(List<ChunkSelection> chunks) {
+    /** The next snapshot usually has the same object count, so it shares the chunks before the first one that it changes. */
+    private static List<List<ChunkSelection>> splitIntoSteps(List<ChunkSelection> chunks, PackPlan.Shape shape) {
         int completeCount =
                 (int) chunks.stream().takeWhile(ChunkSelection::isComplete).count();
-        return List.of(chunks.subList(0, completeCount), chunks.subList(completeCount, chunks.size()));
+        int stride = shape == PackPlan.Shape.SNAPSHOT
+                ? Integer.highestOneBit(chunks.size()) / MIN_SNAPSHOT_STEP_COUNT
+                : completeCount;
+        return Stream.concat(
+                        chunks.subList(0, completeCount).stream().gather(Gatherers.windowFixed(Math.max(1, stride))),
+                        Stream.of(chunks.subList(completeCount, chunks.size())))
+                .toList();
     }
 
     private static void addSelection(MessageDigest digest, ChunkSelection selection) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRuntime runtime, Duration gracePeriod) {
     private static final int PARTITION_COUNT = 16;
-    private static final int SLOTS_PER_PARTITION = 4096;
+    private static final int SLOTS_PER_PARTITION = 16_384;
     private static final int REPLAY_TIMEOUTS_PER_GRACE_PERIOD = 4;
     private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
 

@@ -66,9 +66,10 @@ class PackPrefixTest {
         assertThat(measureSkippedBytes(UPSTREAM, neighbor, /* isDepthOne= */ true))
                 .isBetween(2L * MAX_CHUNK_BYTES, (long) FILE_COUNT * FILE_BYTES - MAX_CHUNK_BYTES / 2);
 
-        ObjectId distant = pushEdit(UPSTREAM, "directory5/file5", neighbor);
+        ObjectId distant = pushEdit(UPSTREAM, "directory7/file7", neighbor);
         assertThat(measureSkippedBytes(UPSTREAM, distant, /* isDepthOne= */ true))
-                .isZero();
+                .as("only the chunks before the edited one")
+                .isBetween(1L, 2L * MAX_CHUNK_BYTES);
     }
 
     private ObjectId pushEdit(RepositoryName name, String path, ObjectId parent) throws IOException {
