@@ -9,6 +9,7 @@ import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.ClusterVersion;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Delivers an idempotent request to the leader of a Raft group. It follows the replicas' hints, and asks the others
  * while the presumed leader does not respond, so a paused leader costs an election and not a call timeout.
  *
- * <p>One follower at a time may forward the request, which reaches a leader that only this client cannot, and bypasses a
+ * <p>A follower may forward the request, which reaches a leader that only this client cannot, and bypasses a
  * connection that waits for a retransmission.
  */
 final class LeaderCall {
@@ -36,6 +37,7 @@ final class LeaderCall {
     private final Request request;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Set<String> outstandingIds = new HashSet<>();
+    private final Set<String> forwardingIds = new HashSet<>();
     private final Set<String> hintedIds = new HashSet<>();
     private final Map<String, String> errors = new TreeMap<>();
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
@@ -45,7 +47,6 @@ final class LeaderCall {
     /** The node that last answered as leader, or was last named as one. */
     private String leaderId;
 
-    private boolean forwarding;
     private int nextHostIndex;
     private boolean indeterminate;
     private boolean retrying;
@@ -64,8 +65,15 @@ final class LeaderCall {
     /** Fails with {@link UnavailableException} at the deadline, or {@link IllegalArgumentException} if rejected. */
     CompletableFuture<Response> start() {
         cluster.forwardingBudget.recordRequest();
-        sendRequest(isAnswering(leaderId) ? leaderId : null);
+        sendRequest(isAnswering(leaderId) ? leaderId : selectHealthiestHost());
         return result;
+    }
+
+    private String selectHealthiestHost() {
+        return Collections.min(
+                cluster.getMap().getTablet(request.getTabletId()).getHosts(),
+                Comparator.comparing(cluster.health::getRankAndPingIfDue)
+                        .thenComparing(nodeId -> !cluster.isInOwnZone(nodeId)));
     }
 
     private boolean isAnswering(String nodeId) {
@@ -74,7 +82,7 @@ final class LeaderCall {
 
     /** Returns whether a copy of the request, other than one that succeeded, may have had or may still have an effect. */
     boolean hasUnresolvedCopies() {
-        return indeterminate || forwarding || !outstandingIds.isEmpty();
+        return indeterminate || !forwardingIds.isEmpty() || !outstandingIds.isEmpty();
     }
 
     private void sendRequest(@Nullable String presumedLeaderId) {
@@ -99,33 +107,28 @@ final class LeaderCall {
         scheduleRequest(Collections.min(List.of(hedgeDelay, MAX_HEDGE_DELAY)), null);
     }
 
+    /** The first copy for a leader that answers no ping needs no budget. */
     private boolean shouldForward(String nodeId) {
-        return !forwarding
+        boolean hasPendingCopy = !forwardingIds.isEmpty() || outstandingIds.contains(leaderId);
+        return !forwardingIds.contains(nodeId)
                 && !nodeId.equals(leaderId)
                 && (request.hasMetadataRead() || request.hasMetadataWrite())
                 && cluster.getMap().isEnabled(ClusterVersion.V4)
-                && (!isAnswering(leaderId)
-                        || (outstandingIds.contains(leaderId) && cluster.forwardingBudget.tryAcquire()));
+                && ((forwardingIds.isEmpty() && !isAnswering(leaderId))
+                        || (hasPendingCopy && cluster.forwardingBudget.tryAcquire()));
     }
 
     /** A follower that waits for its former leader is not outstanding, since it may be elected meanwhile. */
     private void callNode(String nodeId, boolean mayForward) {
-        if (mayForward) {
-            forwarding = true;
-        } else {
-            outstandingIds.add(nodeId);
-        }
+        Set<String> pendingIds = mayForward ? forwardingIds : outstandingIds;
+        pendingIds.add(nodeId);
         Request copy = mayForward ? request.toBuilder().setMayForward(true).build() : request;
         long sentNanos = deadline.getScheduler().getNanoTime();
         deadline.getScheduler().onSuccess(cluster.call(nodeId, copy, deadline.getCallTimeout()), reply -> {
             if (result.isDone()) {
                 return;
             }
-            if (mayForward) {
-                forwarding = false;
-            } else {
-                outstandingIds.remove(nodeId);
-            }
+            pendingIds.remove(nodeId);
             if (reply.isOk()) {
                 hedgeDelays.recordLatency(deadline.getScheduler().getNanoTime() - sentNanos, 1);
                 cluster.health.recordReply(nodeId);
@@ -134,11 +137,12 @@ final class LeaderCall {
         });
     }
 
-    /** The first choice skips the nodes that answer no ping. Later ones take the hosts in turn. */
+    /** Takes the hosts in turn. Until one has failed, it skips those that answer no ping. */
     private Optional<String> selectNode(List<String> hosts, @Nullable String presumedLeaderId) {
         if (presumedLeaderId != null
                 && hosts.contains(presumedLeaderId)
                 && !outstandingIds.contains(presumedLeaderId)) {
+            nextHostIndex = hosts.indexOf(presumedLeaderId) + 1;
             return Optional.of(presumedLeaderId);
         }
         boolean skipsSilentNodes = errors.isEmpty() && hosts.stream().anyMatch(this::isAnswering);

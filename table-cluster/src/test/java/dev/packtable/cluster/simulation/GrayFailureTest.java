@@ -26,6 +26,7 @@ class GrayFailureTest {
     private static final Duration MEASURED_TIME = Duration.ofSeconds(15);
 
     private SimulatedCluster cluster;
+    private SimulatedClient frontend;
     private LatencyProbe probe;
     private SimulatedNode leader;
     private SimulatedNode follower;
@@ -38,11 +39,12 @@ class GrayFailureTest {
 
     private void startCluster(SimulatedCluster started) {
         cluster = started;
-        ClientRecord frontend = ClientRecord.newBuilder()
+        ClientRecord self = ClientRecord.newBuilder()
                 .setName(FRONTEND_ID)
                 .setSoftware(ClusterVersions.THIS_BUILD)
                 .build();
-        probe = new LatencyProbe(new SimulatedClient(cluster, FRONTEND_ID, frontend), cluster.simulation);
+        frontend = new SimulatedClient(cluster, FRONTEND_ID, self);
+        probe = new LatencyProbe(frontend, cluster.simulation);
         // Leadership reaches the group's first replica meanwhile.
         probe.measureP99(MEASURED_TIME);
         leader = cluster.findLeader(METADATA_GROUP_ID);
@@ -227,6 +229,17 @@ class GrayFailureTest {
         assertThat(forwardedCount).isZero();
         assertThat(cluster.client.collectNodeReports().reports().listClientsCutOffFrom(leader.id))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eitherFollowerForwardsWhileTheOtherIsPaused(boolean pausesFirstFollower) {
+        startCluster(3);
+        inject(GrayFault.CUT_FROM_CLIENTS, leader);
+        probe.measureP99(DETECTION_TIME);
+        List<SimulatedNode> followers = cluster.getNodesExcept(leader);
+        (pausesFirstFollower ? followers.getFirst() : followers.getLast()).process.pause();
+        assertThat(cluster.measureTime(frontend::getValue)).isLessThan(Duration.ofMillis(50));
     }
 
     @Test
