@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -164,9 +165,9 @@ final class NodeInstance implements AutoCloseable {
         });
         closeActions.push(rocks::close);
         rocksStores.add(rocks);
-        ExecutorService watermarkThread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("table-watermark-" + name).daemon().factory());
-        closeActions.push(watermarkThread::close);
+        // Overlapping syncs are more frequent, and cost the content store more CPU than they gain: see
+        // journal/watermark-sync.md.
+        Executor watermarkThread = workload == RocksStore.Workload.METADATA ? startWatermarkThread() : Runnable::run;
         SequencedStore store = new SequencedStore(
                 rocks,
                 addFailureReporting(watermark),
@@ -177,6 +178,13 @@ final class NodeInstance implements AutoCloseable {
             LOG.warn("the {} store is behind its watermark; it will catch up from its peers", name);
         }
         return store;
+    }
+
+    private Executor startWatermarkThread() {
+        ExecutorService thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("table-watermark").daemon().factory());
+        closeActions.push(thread::close);
+        return thread;
     }
 
     /** A write whose watermark fails is stored but unacknowledged, so the node must boot again from its disk. */

@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -86,6 +88,24 @@ class SequencedStoreTest {
 
             assertThat(coveredWhenAcknowledged).allMatch(CompletableFuture::join);
             assertThat(syncedSequences).as("0, and one for each group commit").hasSizeBetween(2, 3);
+        }
+    }
+
+    @Test
+    void storeSyncsTheNextWriteWhileTheWatermarkIsPending() throws IOException {
+        BlockingQueue<Runnable> watermarkTasks = new LinkedBlockingQueue<>();
+        try (WatermarkFile watermark = new WatermarkFile(directory.resolve("watermark"));
+                RocksStore rocks = new RocksStore(directory.resolve("store"), 8 << 20, () -> {}, _ -> {})) {
+            SequencedStore store = new SequencedStore(rocks, watermark, null, "node", watermarkTasks::add);
+            List<CompletableFuture<?>> writes = List.of(store.write(new Batch()), store.write(new Batch()));
+            rocks.write(new Batch()).join();
+            assertThat(writes).noneMatch(CompletableFuture::isDone);
+            assertThat(watermark.get()).isZero();
+
+            watermarkTasks.remove().run();
+            assertThat(watermark.get()).isEqualTo(2);
+            watermarkTasks.remove().run();
+            assertThat(writes).allMatch(CompletableFuture::isDone);
         }
     }
 }
