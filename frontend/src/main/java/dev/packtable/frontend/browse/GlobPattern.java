@@ -34,7 +34,7 @@ final class GlobPattern {
     /** {@code path} is relative to the directory of the {@code .gitattributes} file. */
     boolean matches(String path, boolean isDirectory) {
         return (isDirectory || !isDirectoryOnly)
-                && regex.matcher(new CountedText(isNameOnly ? TreePaths.getName(path) : path))
+                && regex.matcher(limitSteps(isNameOnly ? TreePaths.getName(path) : path))
                         .matches();
     }
 
@@ -83,36 +83,13 @@ final class GlobPattern {
     }
 
     /** Ends a match that reads too many characters. */
-    private static final class CountedText implements CharSequence {
-        private final String text;
-        private int stepCount;
-
-        CountedText(String text) {
-            this.text = text;
-        }
-
-        @Override
-        public char charAt(int index) {
-            if (++stepCount > MAX_STEP_COUNT) {
+    private static CharSequence limitSteps(String text) {
+        int[] stepCount = {0};
+        return new ObservedText(text, _ -> {
+            if (++stepCount[0] > MAX_STEP_COUNT) {
                 throw new InvalidRequestException(
                         "a .gitattributes pattern needs over " + MAX_STEP_COUNT + " steps for one path");
             }
-            return text.charAt(index);
-        }
-
-        @Override
-        public int length() {
-            return text.length();
-        }
-
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return text.substring(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return text;
-        }
+        });
     }
 }

@@ -20,6 +20,7 @@ public final class GrepPattern {
     private static final int MAX_PATTERN_BYTES = 1_000;
     private static final int MAX_EXPANDED_SIZE = 100_000;
     private static final int MAX_INSTRUCTION_COUNT = 2_500;
+    private static final int CHARACTERS_PER_CHECK = 1 << 10;
 
     /** Receives the bounds of a line without its line feed, and returns whether the search continues. */
     @FunctionalInterface
@@ -105,7 +106,8 @@ public final class GrepPattern {
             return true;
         }
         RequestCancellation.checkCancelled();
-        CharSequence line = new CancellableText(new String(lines, start, end - start, UTF_8));
+        CharSequence line =
+                new ObservedText(new String(lines, start, end - start, UTF_8), GrepPattern::checkCancelledAt);
         return regexes.stream().anyMatch(regex -> regex.matcher(line).find());
     }
 
@@ -145,30 +147,9 @@ public final class GrepPattern {
     }
 
     /** Lets a request yield its CPU, or end, within one long line. */
-    private record CancellableText(String text) implements CharSequence {
-        private static final int CHARACTERS_PER_CHECK = 1 << 10;
-
-        @Override
-        public char charAt(int index) {
-            if (index % CHARACTERS_PER_CHECK == CHARACTERS_PER_CHECK - 1) {
-                RequestCancellation.checkCancelled();
-            }
-            return text.charAt(index);
-        }
-
-        @Override
-        public int length() {
-            return text.length();
-        }
-
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return text.subSequence(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return text;
+    private static void checkCancelledAt(int index) {
+        if (index % CHARACTERS_PER_CHECK == CHARACTERS_PER_CHECK - 1) {
+            RequestCancellation.checkCancelled();
         }
     }
 }
