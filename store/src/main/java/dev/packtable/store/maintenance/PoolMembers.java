@@ -86,13 +86,12 @@ public record PoolMembers(StoreServices services, PoolId pool) {
         return readPages(range, pageSize).flatMap(cells -> readStates(cells).stream());
     }
 
+    /** Even a short page is not the last, since a member can be forked before its visit has changed it. */
     private Stream<List<VersionedCell>> readPages(KeyRange range, int pageSize) {
         return Stream.iterate(
                 readCells(range, pageSize),
                 cells -> !cells.isEmpty(),
-                cells -> cells.size() < pageSize
-                        ? List.of()
-                        : readCells(range.startAfter(cells.getLast().key()), pageSize));
+                cells -> readCells(range.startAfter(cells.getLast().key()), pageSize));
     }
 
     private List<VersionedCell> readCells(KeyRange range, int limit) {
@@ -100,7 +99,7 @@ public record PoolMembers(StoreServices services, PoolId pool) {
     }
 
     private List<RepositoryState> readStates(List<VersionedCell> cells) {
-        return RepositoryState.readAll(
+        return RepositoryState.readAdjacent(
                 services,
                 pool,
                 cells.stream().map(cell -> PoolCell.parseMember(cell.key())).toList());

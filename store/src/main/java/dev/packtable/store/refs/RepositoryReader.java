@@ -1,5 +1,15 @@
 package dev.packtable.store.refs;
 
+import java.util.TreeMap;
+import com.google.protobuf.ByteString;
+import dev.packtable.table.ReadResult;
+import java.util.stream.Stream;
+import java.util.NavigableMap;
+import dev.packtable.table.KeyRange;
+import dev.packtable.store.pool.PoolCells;
+import dev.packtable.table.VersionedCell;
+import java.util.stream.IntStream;
+
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolRead;
@@ -26,6 +36,32 @@ record RepositoryReader(StoreServices services, PoolId pool) {
             }
         }
         return readChanges(members, known);
+    }
+
+    /** Reads one range per kind of cell. On disk, each range costs a seek, even if it is empty. */
+    List<RepositoryState> readAdjacent(List<Long> members) {
+        List<RangeQuery> first = RepositoryCells.createQueries(members.getFirst(), null);
+        List<RangeQuery> last = RepositoryCells.createQueries(members.getLast(), null);
+        Stream<RangeQuery> spans = IntStream.range(0, first.size())
+                .mapToObj(i -> RangeQuery.ofRange(new KeyRange(first.get(i).range().start(), last.get(i).range().end())));
+        PoolRead read = services.readPool(pool, Stream.concat(spans, Stream.of(PushPause.createPoolQuery())).toArray(RangeQuery[]::new))
+                .orElse(null);
+        if (read == null) {
+            return List.of();
+        }
+        NavigableMap<ByteString, VersionedCell> cellsByKey = new TreeMap<>(KeyRange.KEY_ORDER);
+        read.cells().listAll().forEach(cell -> cellsByKey.put(cell.key(), cell));
+        List<RepositoryState> states = new ArrayList<>();
+        for (long member : members) {
+            List<RangeQuery> queries = new ArrayList<>(RepositoryCells.createQueries(member, null));
+            queries.add(PushPause.createPoolQuery());
+            PoolCells own = new PoolCells(queries, new ReadResult(
+                    read.cells().getVersion(),
+                    queries.stream().map(query -> List.copyOf(query.range().selectFrom(cellsByKey).values())).toList()));
+            RepositoryCells.parse(own, member).ifPresent(cells -> states.add(
+                    new RepositoryState(services, read.loader(), cells, PushPause.isActive(services.runtime(), own, member))));
+        }
+        return states;
     }
 
     private List<RepositoryState> readChanges(List<Long> members, Map<Long, RepositoryCells> known) {

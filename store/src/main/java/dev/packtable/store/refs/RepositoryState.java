@@ -133,6 +133,11 @@ public final class RepositoryState {
         return new RepositoryReader(services, poolId).readAll(members);
     }
 
+    /** Like {@link #readAll}, for {@code members} that ascend with few others between them. */
+    public static List<RepositoryState> readAdjacent(StoreServices services, PoolId poolId, List<Long> members) {
+        return new RepositoryReader(services, poolId).readAdjacent(members);
+    }
+
     public static ByteString getRefKey(MemberId id, String refName) {
         return PoolCell.REF.getKey(id.member()).concat(Codecs.encodeRefName(refName));
     }
