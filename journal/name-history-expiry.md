@@ -26,5 +26,4 @@ so the previous repository has lost it, and a release that is still pending can 
   bugs: a pending release that keeps its early time, an expiry without a watermark, and a period without the margin. They missed a
   release that skips its check of the name. So did that bug's unit test, until it used a store with empty caches.
 
-Next: a restore of a deleted repository should keep its `name_start_micros` if nobody has had the name since. When the sweep becomes
-a queue, `NameHistory.expireCells` belongs in its slow full scan.
+Next: a restore of a deleted repository should keep its `name_start_micros` if nobody has had the name since.

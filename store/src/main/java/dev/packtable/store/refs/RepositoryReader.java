@@ -1,28 +1,27 @@
 package dev.packtable.store.refs;
 
-import java.util.TreeMap;
 import com.google.protobuf.ByteString;
-import dev.packtable.table.ReadResult;
-import java.util.stream.Stream;
-import java.util.NavigableMap;
-import dev.packtable.table.KeyRange;
-import dev.packtable.store.pool.PoolCells;
-import dev.packtable.table.VersionedCell;
-import java.util.stream.IntStream;
-
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the states of a pool's members, and caches the {@link RepositoryCells} of the busy ones. Thread-safe. */
 record RepositoryReader(StoreServices services, PoolId pool) {
@@ -43,8 +42,12 @@ record RepositoryReader(StoreServices services, PoolId pool) {
         List<RangeQuery> first = RepositoryCells.createQueries(members.getFirst(), null);
         List<RangeQuery> last = RepositoryCells.createQueries(members.getLast(), null);
         Stream<RangeQuery> spans = IntStream.range(0, first.size())
-                .mapToObj(i -> RangeQuery.ofRange(new KeyRange(first.get(i).range().start(), last.get(i).range().end())));
-        PoolRead read = services.readPool(pool, Stream.concat(spans, Stream.of(PushPause.createPoolQuery())).toArray(RangeQuery[]::new))
+                .mapToObj(i -> RangeQuery.ofRange(new KeyRange(
+                        first.get(i).range().start(), last.get(i).range().end())));
+        PoolRead read = services.readPool(
+                        pool,
+                        Stream.concat(spans, Stream.of(PushPause.createPoolQuery()))
+                                .toArray(RangeQuery[]::new))
                 .orElse(null);
         if (read == null) {
             return List.of();
@@ -55,11 +58,17 @@ record RepositoryReader(StoreServices services, PoolId pool) {
         for (long member : members) {
             List<RangeQuery> queries = new ArrayList<>(RepositoryCells.createQueries(member, null));
             queries.add(PushPause.createPoolQuery());
-            PoolCells own = new PoolCells(queries, new ReadResult(
-                    read.cells().getVersion(),
-                    queries.stream().map(query -> List.copyOf(query.range().selectFrom(cellsByKey).values())).toList()));
-            RepositoryCells.parse(own, member).ifPresent(cells -> states.add(
-                    new RepositoryState(services, read.loader(), cells, PushPause.isActive(services.runtime(), own, member))));
+            PoolCells own = new PoolCells(
+                    queries,
+                    new ReadResult(
+                            read.cells().getVersion(),
+                            queries.stream()
+                                    .map(query -> List.copyOf(
+                                            query.range().selectFrom(cellsByKey).values()))
+                                    .toList()));
+            RepositoryCells.parse(own, member)
+                    .ifPresent(cells -> states.add(new RepositoryState(
+                            services, read.loader(), cells, PushPause.isActive(services.runtime(), own, member))));
         }
         return states;
     }
