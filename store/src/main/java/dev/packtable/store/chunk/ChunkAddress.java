@@ -15,7 +15,9 @@ public sealed interface ChunkAddress {
 
     static ChunkAddress of(ByteString writeId, ChunkPointer pointer) {
         return pointer.hasId()
-                ? new Stored(new CellKey(pointer.getId(), writeId), pointer.getSize())
+                ? new Stored(
+                        new CellKey(pointer.getId(), pointer.getWriteId().isEmpty() ? writeId : pointer.getWriteId()),
+                        pointer.getSize())
                 : new Inline(pointer.getInlineContent().toByteArray());
     }
 

@@ -39,7 +39,7 @@ public final class ChunkStore {
     private final StoreRuntime runtime;
     private final SharedCache cache;
     private final OffHeapChunkCache offHeapCache;
-    private final Predicate<WriteId> isReferenced;
+    private final Predicate<CellKey> isReferenced;
     private final BiPredicate<ByteString, ByteBuffer> cachedRowCheck;
     private final boolean allowsRanges;
     private final BulkChunkReader bulkReader;
@@ -52,7 +52,7 @@ public final class ChunkStore {
             ContentTable table,
             SharedCache cache,
             OffHeapChunkCache offHeapCache,
-            Predicate<WriteId> isReferenced,
+            Predicate<CellKey> isReferenced,
             StoreRuntime runtime) {
         this(table, cache, offHeapCache, isReferenced, runtime, /* allowsRanges= */ true);
     }
@@ -61,7 +61,7 @@ public final class ChunkStore {
             ContentTable table,
             SharedCache cache,
             OffHeapChunkCache offHeapCache,
-            Predicate<WriteId> isReferenced,
+            Predicate<CellKey> isReferenced,
             StoreRuntime runtime,
             boolean allowsRanges) {
         this.allowsRanges = allowsRanges;
@@ -285,7 +285,7 @@ public final class ChunkStore {
 
     /** Returns {@code failure}, unless maintenance has deleted the chunk at {@code key}. */
     private RuntimeException classifyAbsence(CellKey key, RuntimeException failure) {
-        return isReferenced.test(WriteId.parse(key.column()))
+        return isReferenced.test(key)
                 ? failure
                 : new StaleSnapshotException(
                         "the request outlasted the grace period of data that maintenance has replaced", failure);

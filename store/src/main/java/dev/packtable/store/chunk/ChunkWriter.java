@@ -3,6 +3,7 @@ package dev.packtable.store.chunk;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
@@ -12,8 +13,13 @@ import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -32,7 +38,10 @@ public final class ChunkWriter {
     private List<Cell> batch = new ArrayList<>();
     private int batchBytes;
     private final List<CellKey> keys = new ArrayList<>();
+    private final Map<ByteString, CellKey> reusableKeysById = new HashMap<>();
+    private final Set<CellKey> reusedKeys = new HashSet<>();
     private long writtenBytes;
+    private long reusedBytes;
 
     ChunkWriter(Consumer<List<Cell>> cellWriter, StoreRuntime runtime, WriteId writeId, Counter writtenBytesCounter) {
         this.cellWriter = cellWriter;
@@ -48,7 +57,32 @@ public final class ChunkWriter {
 
     /** Writes a chunk next to the previous ones of {@code sequence}. Requires cluster version 4. */
     public ChunkPointer write(byte[] chunk, ChunkSequence sequence) {
-        return writeCell(sequence.createRow(ByteBuffer.wrap(chunk)), chunk);
+        ByteString row = sequence.createRow(ByteBuffer.wrap(chunk));
+        CellKey reusable = reusableKeysById.get(ChunkRows.getId(row));
+        if (reusable == null) {
+            return writeCell(row, chunk);
+        }
+        runtime.recordPath(RarePath.CHUNK_REUSED);
+        reusedKeys.add(reusable);
+        reusedBytes += chunk.length;
+        return ChunkPointer.newBuilder()
+                .setId(reusable.row())
+                .setWriteId(reusable.column())
+                .setSize(chunk.length)
+                .build();
+    }
+
+    /** Lets {@link #write(byte[], ChunkSequence)} point to {@code address}, which must be intact, instead of storing an equal chunk. */
+    public void allowReuse(ChunkAddress.Stored address) {
+        // A row without a checksum would cost every read a SHA-256.
+        if (ChunkRows.hasChecksum(address.key().row())) {
+            reusableKeysById.put(address.getId(), address.key());
+        }
+    }
+
+    /** Returns the cells of other writes that pointers of this one name. */
+    public Set<CellKey> getReusedKeys() {
+        return Collections.unmodifiableSet(reusedKeys);
     }
 
     private ChunkPointer writeCell(ByteString row, byte[] chunk) {
@@ -99,8 +133,14 @@ public final class ChunkWriter {
         return runtime;
     }
 
+    /** Includes the reused chunks. */
     public int getChunkCount() {
-        return keys.size();
+        return keys.size() + reusedKeys.size();
+    }
+
+    /** Includes the reused chunks. */
+    public long getStoredBytes() {
+        return writtenBytes + reusedBytes;
     }
 
     public long getWrittenBytes() {

@@ -153,7 +153,8 @@ final class NumberedHistory {
                 group,
                 computeTipTree(),
                 listSuperseded(),
-                graph.listStoredNodes()));
+                graph.listStoredNodes(),
+                /* reusableChunks= */ List.of()));
     }
 
     private RoaringBitmap computeTipTree() {

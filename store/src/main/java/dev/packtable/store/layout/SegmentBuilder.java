@@ -27,11 +27,13 @@ import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Stores one segment, laid out by repository, tip tree membership, type and delta chain. Not thread-safe. */
@@ -139,7 +141,7 @@ public final class SegmentBuilder {
     }
 
     private void write(ProgressListener listener, Runnable groupFinisher) {
-        IntBuffer order = computeOrder();
+        IntBuffer order = computeOrder(writeUnchangedChunks(groupFinisher));
         ProgressCounter progress = new ProgressCounter(listener, "Storing objects", order.limit());
         for (int start = 0; start < order.limit(); ) {
             int end = start;
@@ -164,10 +166,33 @@ public final class SegmentBuilder {
         pack.getSpool().verifyChecksum();
     }
 
-    private IntBuffer computeOrder() {
+    /** Returns the entries that it has not written. A base stays next to its deltas instead. */
+    private BitSet writeUnchangedChunks(Runnable groupFinisher) {
+        if (content.reusableChunks().isEmpty()) {
+            return content.storedEntries();
+        }
+        BitSet remaining = (BitSet) content.storedEntries().clone();
+        BitSet bases = new BitSet();
+        remaining.stream().map(deltas::getBaseKey).filter(key -> key >= 0).forEach(bases::set);
+        for (ReusableChunk chunk : content.reusableChunks()) {
+            if (IntStream.range(chunk.start(), chunk.end())
+                    .allMatch(entry -> remaining.get(entry)
+                            && !bases.get(entry)
+                            && deltas.getBaseKey(entry) == NO_BASE
+                            && deltas.isPayloadReusable(entry)
+                            && getGroupKey(entry) == getGroupKey(chunk.start()))) {
+                IntStream.range(chunk.start(), chunk.end()).forEach(entry -> addEntry(entry, getSpooledEntry(entry)));
+                remaining.clear(chunk.start(), chunk.end());
+                groupFinisher.run();
+            }
+        }
+        return remaining;
+    }
+
+    private IntBuffer computeOrder(BitSet entries) {
         ScratchSpace scratch = content.pack().getScratch();
-        IntBuffer preorder = DeltaForest.computePreorder(
-                scratch, pack.getEntryCount(), deltas::getBaseKey, content.storedEntries()::get);
+        IntBuffer preorder =
+                DeltaForest.computePreorder(scratch, pack.getEntryCount(), deltas::getBaseKey, entries::get);
         LongBuffer sortKeys = scratch.allocateLongs(preorder.limit());
         for (int position = 0; position < preorder.limit(); position++) {
             sortKeys.put(position, (getGroupKey(preorder.get(position)) << POSITION_BITS) | position);
@@ -279,7 +304,8 @@ public final class SegmentBuilder {
                 .setNodeBytes(
                         nodes.stream().mapToLong(GraphNode::getSerializedSize).sum())
                 .setChunkCount(chunks.getChunkCount())
-                .setStoredBytes(chunks.getWrittenBytes())
+                .setStoredBytes(chunks.getStoredBytes())
+                .setHasReusedChunks(!chunks.getReusedKeys().isEmpty())
                 .setIsSuperseding(!superseded.isEmpty());
         writer.findCommonGroup().ifPresent(record::setLayoutGroup);
         return new Result(record.build(), Codecs.decodeBitmap(header.getExternalBases()));

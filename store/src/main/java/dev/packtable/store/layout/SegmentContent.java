@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
+ * @param reusableChunks are stored first, unless the encoding changes or needs their entries
  */
 public record SegmentContent(
         SpooledPack pack,
@@ -28,12 +29,22 @@ public record SegmentContent(
         int firstGroup,
         RoaringBitmap tipTree,
         RoaringBitmap superseded,
-        List<GraphNode> nodes) {
+        List<GraphNode> nodes,
+        List<ReusableChunk> reusableChunks) {
     public static final int NO_NUMBER = DeltaSource.NO_BASE;
 
     public SegmentContent withEncoding(EntryEncoding newEncoding) {
         return new SegmentContent(
-                pack, storedEntries, numbers, newEncoding, groups, firstGroup, tipTree, superseded, nodes);
+                pack,
+                storedEntries,
+                numbers,
+                newEncoding,
+                groups,
+                firstGroup,
+                tipTree,
+                superseded,
+                nodes,
+                reusableChunks);
     }
 
     int getNumber(int key) {

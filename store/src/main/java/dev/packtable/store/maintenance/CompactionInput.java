@@ -1,17 +1,23 @@
 package dev.packtable.store.maintenance;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.EntryEncoding;
+import dev.packtable.store.layout.ReusableChunk;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ProgressCounter;
@@ -38,6 +44,8 @@ final class CompactionInput {
     private final IntBuffer numbers;
     private final IntBuffer baseHints;
     private final IntBuffer groups;
+    private final List<ReusableChunk> reusableChunks = new ArrayList<>();
+    private final List<ChunkAddress.Stored> reusableAddresses = new ArrayList<>();
 
     private CompactionInput(ChunkStore chunkStore, ObjectLoader loader, int maxEntryCount, SpooledPack pack) {
         this.chunkStore = chunkStore;
@@ -104,7 +112,13 @@ final class CompactionInput {
                 upstream.group(),
                 upstream.tipTree(),
                 superseded,
-                nodes);
+                nodes,
+                reusableChunks);
+    }
+
+    /** Returns the large chunks that were read. */
+    List<ChunkAddress.Stored> getReusableAddresses() {
+        return reusableAddresses;
     }
 
     /** Removes from {@code content} the dead bases that its encoding does not use. The first {@code keptCount} entries stay. */
@@ -174,12 +188,32 @@ final class CompactionInput {
         for (ChunkSelection selection : selections) {
             DataChunk data = new DataChunk(chunks.next());
             byte[] localIndex = chunks.next();
+            int start = pack.getEntryCount();
             selection.entries().stream()
                     .forEach(entry -> spoolEntry(
                             ObjectInfo.parse(localIndex, entry),
                             data.getBaseNumber(entry),
                             selection.chunk().readPayload(data, entry, chunkStore, pack.getScratch())));
+            if (pack.getEntryCount() - start == data.getEntryCount()) {
+                addIfReusable(selection.chunk(), start);
+            }
         }
+    }
+
+    /** The entries from {@code start} on are all those of {@code chunk}. */
+    private void addIfReusable(DataChunkAddress chunk, int start) {
+        chunk.continuations().forEach(this::addIfLarge);
+        if (IntStream.range(start, pack.getEntryCount()).allMatch(entry -> pack.getType(entry) == OBJ_BLOB)
+                && addIfLarge(chunk.data())) {
+            reusableChunks.add(new ReusableChunk(start, pack.getEntryCount()));
+        }
+    }
+
+    /** Small chunks are merged, and stored next to each other. */
+    private boolean addIfLarge(ChunkAddress address) {
+        return address instanceof ChunkAddress.Stored stored
+                && pack.getRuntime().exceeds(Threshold.REWRITTEN_CHUNK_BYTES, stored.size())
+                && reusableAddresses.add(stored);
     }
 
     private void spoolEntry(ObjectInfo info, int baseNumber, Payload payload) {

@@ -120,13 +120,15 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
                 /* isPart= */ false,
                 /* writtenBases= */ new RoaringBitmap(),
                 progress);
-        SegmentBuilder.Result output = writeSegment(job);
+        ChunkWriter chunks = holdsDeadObjects(loader, inputs)
+                ? services.chunks().createReservedSpaceWriter(writeId)
+                : services.chunks().createWriter(writeId);
+        SegmentBuilder.Result output = writeSegment(job, chunks);
         MeterRegistry metrics = services.runtime().getMetrics();
-        metrics.counter("packtable.maintenance.compaction.written.bytes")
-                .increment((double) output.record().getStoredBytes());
+        metrics.counter("packtable.maintenance.compaction.written.bytes").increment((double) chunks.getWrittenBytes());
         if (!publish(services, job, output)) {
             metrics.counter("packtable.maintenance.compaction.wasted.bytes")
-                    .increment((double) output.record().getStoredBytes());
+                    .increment((double) chunks.getWrittenBytes());
             return false;
         }
         metrics.counter("packtable.maintenance.compactions").increment();
@@ -134,6 +136,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
                 loader.getSnapshot(),
                 inputs.stream()
                         .flatMap(input -> loader.getSegment(input).listAllKeys().stream())
+                        .filter(key -> !chunks.getReusedKeys().contains(key))
                         .toList());
         return true;
     }
@@ -156,16 +159,14 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         return Math.max(1, count);
     }
 
-    private SegmentBuilder.Result writeSegment(Job job) {
+    private SegmentBuilder.Result writeSegment(Job job, ChunkWriter chunks) {
         ObjectLoader loader = job.loader();
-        ChunkWriter chunks = holdsDeadObjects(loader, job.inputs())
-                ? services.chunks().createReservedSpaceWriter(job.writeId())
-                : services.chunks().createWriter(job.writeId());
         try {
             return needsParts(job)
                     ? writeInParts(job, chunks)
                     : writeContent(
                             job,
+                            chunks,
                             /* retainedBases= */ new RoaringBitmap(),
                             content -> SegmentBuilder.writeSegment(
                                     services.metadata(), loader, chunks, content, job.progress()));
@@ -196,6 +197,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         for (RoaringBitmap part : CompactionInput.splitInStoredOrder(loader, job.kept(), getPartObjectCount())) {
             RoaringBitmap written = writeContent(
                     job.createPart(part, writtenBases),
+                    chunks,
                     /* retainedBases= */ new RoaringBitmap(),
                     content -> {
                         SegmentBuilder.appendEntries(loader, writer, content, job.progress());
@@ -212,7 +214,8 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
      * Passes to {@code writer} entries whose deltas need no dead object outside of them, except {@code retainedBases}. If
      * that is empty and they would be far larger than their inputs, it starts again with the bases that the mode allows.
      */
-    private <T> T writeContent(Job job, RoaringBitmap retainedBases, Function<SegmentContent, T> writer) {
+    private <T> T writeContent(
+            Job job, ChunkWriter chunks, RoaringBitmap retainedBases, Function<SegmentContent, T> writer) {
         ObjectLoader loader = job.loader();
         RoaringBitmap spooledBases = RoaringBitmap.and(retainedBases, job.droppable());
         spooledBases.andNot(job.writtenBases());
@@ -231,10 +234,11 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
                     ? findRetainableBases(job, input)
                     : new RoaringBitmap();
             if (retainableBases.isEmpty()) {
+                input.getReusableAddresses().forEach(chunks::allowReuse);
                 return writer.apply(rebaser.getContent());
             }
         }
-        return writeContent(job, retainableBases, writer);
+        return writeContent(job, chunks, retainableBases, writer);
     }
 
     /** Only a blob can be stored without graph data and without the objects that it refers to. */

@@ -6,6 +6,7 @@ import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.IndexCell;
+import dev.packtable.store.pool.ChunkReferences;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
@@ -35,7 +36,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -182,16 +182,10 @@ final class Sweeper {
 
     /** Returns those of {@code keys} that the metadata of {@code poolId} did not refer to at one instant during the call. */
     private List<CellKey> removeReferencedKeys(PoolId poolId, List<CellKey> keys) {
-        if (keys.isEmpty()) {
-            return keys;
-        }
-        Map<WriteId, List<CellKey>> keysByWrite = keys.stream()
-                .collect(Collectors.groupingBy(
-                        key -> WriteId.parse(key.column()), LinkedHashMap::new, Collectors.toList()));
-        services.metadata()
-                .forEachReferencedWrite(
-                        poolId, runtime.getThreshold(Threshold.REFERENCE_PAGE_SIZE), keysByWrite::remove);
-        return keysByWrite.values().stream().flatMap(List::stream).toList();
+        return keys.isEmpty()
+                ? keys
+                : new ChunkReferences(services.metadata(), services.chunks())
+                        .removeReferenced(poolId, keys, runtime.getThreshold(Threshold.REFERENCE_PAGE_SIZE));
     }
 
     /** This computes, so it does not run on a virtual thread. */

@@ -118,7 +118,7 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
                         addresses,
                         getStrategy().priority(),
                         plan.getLoader().getPoolId(),
-                        plan.getLoader().getManifest()::listWriteIds);
+                        plan.getLoader()::listWriteIds);
     }
 
     private boolean isCached(List<ChunkSelection> batch) {

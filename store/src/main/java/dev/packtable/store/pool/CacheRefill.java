@@ -83,7 +83,7 @@ public final class CacheRefill implements AutoCloseable {
         Set<ByteString> writeIds = writeIdsByPool.get(address.getPool());
         if (writeIds == null) {
             writeIds = services.readPool(address.getPool())
-                    .map(read -> read.loader().getManifest().listWriteIds())
+                    .map(read -> read.loader().listWriteIds())
                     .orElse(Set.of());
             writeIdsByPool.put(address.getPool(), writeIds);
         }

@@ -1,14 +1,11 @@
 package dev.packtable.store.pool;
 
-import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A pool's control cell and live segments at one version of its metadata. Immutable. */
@@ -73,10 +70,6 @@ public final class Manifest {
                                 all.stream().limit(SELECTED_SEGMENT_COUNT),
                                 all.subList(all.size() - SELECTED_SEGMENT_COUNT, all.size()).stream())
                         .toList();
-    }
-
-    public Set<ByteString> listWriteIds() {
-        return getSegments().stream().map(SegmentEntry::getWriteId).collect(Collectors.toSet());
     }
 
     /** Returns the segments that are not dense, by descending rank. They take precedence over dense ones. */

@@ -302,6 +302,18 @@ public final class ObjectLoader implements DeltaSource {
         return numbers;
     }
 
+    /** Returns the writes that have stored the chunks of the live segments. */
+    public Set<ByteString> listWriteIds() {
+        Set<ByteString> writeIds = new HashSet<>();
+        for (SegmentEntry entry : getManifest().getSegments()) {
+            writeIds.add(entry.getWriteId());
+            if (entry.record().getHasReusedChunks()) {
+                ignoreDataLoss(() -> getSegment(entry).listAllKeys().forEach(key -> writeIds.add(key.column())));
+            }
+        }
+        return writeIds;
+    }
+
     public RoaringBitmap listLiveNumbers() {
         return RoaringBitmap.andNot(listNumbers(getManifest().getSegments()), getDead());
     }

@@ -6,7 +6,6 @@ import com.google.protobuf.Message;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.ClusterVersion;
@@ -19,9 +18,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -136,8 +133,10 @@ public final class PoolMetadata {
     /**
      * Visits every write whose chunks the metadata refers to at one instant during the call, and perhaps some that it
      * referred to earlier in the call. It reads in pages, and then what has changed meanwhile, until one read has all that.
+     * {@code recordVisitor} gets the decoded cells that refer to those writes. See {@link ChunkReferences} for other chunks.
      */
-    public void forEachReferencedWrite(PoolId pool, int pageSize, Consumer<WriteId> visitor) {
+    public void forEachReferencedWrite(
+            PoolId pool, int pageSize, Consumer<WriteId> visitor, Consumer<Object> recordVisitor) {
         List<PoolCell<?>> kinds =
                 PoolCell.listKinds().stream().filter(PoolCell::hasReferences).toList();
         long afterVersion = 0;
@@ -151,11 +150,11 @@ public final class PoolMetadata {
                             .toArray(RangeQuery[]::new));
             for (PoolCell<?> kind : kinds) {
                 List<VersionedCell> page = firstPages.list(kind);
-                visitReferences(kind, page, visitor);
+                visitReferences(kind, page, visitor, recordVisitor);
                 while (page.size() == limit) {
                     KeyRange rest = kind.getRange().startAfter(page.getLast().key());
                     page = read(pool, new RangeQuery(rest, minVersion, limit)).listAll();
-                    visitReferences(kind, page, visitor);
+                    visitReferences(kind, page, visitor, recordVisitor);
                 }
             }
             boolean wasRecovered = minVersion > 0
@@ -169,28 +168,17 @@ public final class PoolMetadata {
         throw new UnavailableException("pool " + pool + " changes faster than its references can be read");
     }
 
-    private static void visitReferences(PoolCell<?> kind, List<VersionedCell> cells, Consumer<WriteId> visitor) {
+    private static void visitReferences(
+            PoolCell<?> kind, List<VersionedCell> cells, Consumer<WriteId> visitor, Consumer<Object> recordVisitor) {
         cells.stream()
-                .flatMap(cell -> listAllReferences(kind, cell))
+                .flatMap(cell -> listAllReferences(kind, cell, recordVisitor))
                 .filter(value -> !value.getWriteId().isEmpty())
                 .forEach(value -> visitor.accept(WriteId.parse(value.getWriteId())));
     }
 
-    boolean isReferenced(WriteId writeId) {
-        PoolCells segments = read(
-                writeId.pool(),
-                PoolCell.PUSHED_SEGMENT.createQuery(writeId.nonce()),
-                PoolCell.COMPACTED_SEGMENT.createQuery(writeId.nonce()));
-        if (!segments.listAll().isEmpty()) {
-            return true;
-        }
-        Set<WriteId> unreferenced = new HashSet<>(Set.of(writeId));
-        forEachReferencedWrite(writeId.pool(), Threshold.REFERENCE_PAGE_SIZE.getDefaultValue(), unreferenced::remove);
-        return unreferenced.isEmpty();
-    }
-
     /** Refuses a record with a field of a later release, which could refer to more chunks. */
-    private static <T> Stream<StoredValue> listAllReferences(PoolCell<T> kind, VersionedCell cell) {
+    private static <T> Stream<StoredValue> listAllReferences(
+            PoolCell<T> kind, VersionedCell cell, Consumer<Object> recordVisitor) {
         T value = kind.decode(cell);
         if (value instanceof Message record
                 && !record.equals(
@@ -198,6 +186,7 @@ public final class PoolMetadata {
             throw new IllegalStateException(
                     "a " + record.getDescriptorForType().getName() + " has an unknown field; upgrade this front end");
         }
+        recordVisitor.accept(value);
         return kind.listReferences(value);
     }
 

@@ -30,10 +30,12 @@ public record StoreServices(
     public static StoreServices create(
             Tables tables, StoreRuntime runtime, StoreCaches caches, ScratchSpace scratch, ObjectHasher hasher) {
         PoolMetadata metadata = new PoolMetadata(tables.metadata());
+        ChunkReferences references = new ChunkReferences(
+                metadata, new ChunkStore(tables.chunks(), caches.bulk(), caches.offHeap(), _ -> true, runtime));
         return new StoreServices(
                 runtime,
                 metadata,
-                new ChunkStore(tables.chunks(), caches.bulk(), caches.offHeap(), metadata::isReferenced, runtime),
+                new ChunkStore(tables.chunks(), caches.bulk(), caches.offHeap(), references::isReferenced, runtime),
                 new ObjectIndex(tables.objectIndex(), caches.derived(), runtime),
                 caches,
                 scratch,

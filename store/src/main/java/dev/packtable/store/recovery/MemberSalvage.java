@@ -21,6 +21,7 @@ import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RefLogPages;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
@@ -79,11 +80,10 @@ final class MemberSalvage {
                 PoolCell.REF_LOG_ARCHIVE.createQuery(member), PoolCell.LARGE_REF_LOG.createQuery(member));
         List<Mutation> mutations = new ArrayList<>();
         for (VersionedCell cell : read.list(PoolCell.REF_LOG_ARCHIVE, member)) {
-            List<RefLogArchive.Page> pages =
-                    new ArrayList<>(PoolCell.REF_LOG_ARCHIVE.decode(cell).getPagesList());
+            List<RefLogArchive.Page> pages = RefLogPages.listAll(loader, PoolCell.REF_LOG_ARCHIVE.decode(cell));
             if (pages.removeIf(page -> isLost(loader, page.getRecords()))) {
-                RefLogArchive archive =
-                        RefLogArchive.newBuilder().addAllPages(pages).build();
+                pages.removeIf(page -> page.getLevel() > 0);
+                RefLogArchive archive = RefLogPages.createArchive(services, loader.getSnapshot(), pages);
                 mutations.add(new Mutation.Put(cell.key(), archive.toByteString()));
             }
         }

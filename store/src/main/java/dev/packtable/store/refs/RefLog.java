@@ -144,8 +144,7 @@ public final class RefLog {
     }
 
     public Stream<RefLogRecord> streamRecords(long afterSequence, IntConsumer memoryReserver) {
-        Stream<RefLogRecord> archived = archive.getPagesList().stream()
-                .filter(page -> page.getLastSequence() > afterSequence)
+        Stream<RefLogRecord> archived = RefLogPages.streamRecordPages(state.getLoader(), archive, afterSequence)
                 .map(page -> Codecs.parseRecord(RefLogPage.parser(), readValue(page.getRecords(), memoryReserver)))
                 .flatMap(page -> page.getRecordsList().stream())
                 .filter(record -> record.getSequence() > afterSequence);
@@ -158,7 +157,7 @@ public final class RefLog {
     /** Returns the parts of the log that are in chunks. */
     public List<StoredValue> listStoredValues() {
         return Stream.concat(
-                        archive.getPagesList().stream().map(RefLogArchive.Page::getRecords),
+                        RefLogPages.listAll(state.getLoader(), archive).stream().map(RefLogArchive.Page::getRecords),
                         recentCells.stream().flatMap(recent -> Stream.ofNullable(recent.largeValue())))
                 .toList();
     }
@@ -186,11 +185,11 @@ public final class RefLog {
     /** Stores the whole log in {@code target}, and returns its archive record. */
     public RefLogArchive copyTo(StoreServices services, PoolSnapshot target) {
         List<RefLogArchive.Page> pages = new ArrayList<>();
-        for (RefLogArchive.Page page : archive.getPagesList()) {
-            pages.add(page.toBuilder()
-                    .setRecords(services.writeValue(target, state.getLoader().readValue(page.getRecords())))
-                    .build());
-        }
+        RefLogPages.streamRecordPages(state.getLoader(), archive, Long.MIN_VALUE)
+                .forEach(page -> pages.add(page.toBuilder()
+                        .setRecords(
+                                services.writeValue(target, state.getLoader().readValue(page.getRecords())))
+                        .build()));
         return appendRecentPages(services, target, pages);
     }
 
@@ -214,13 +213,14 @@ public final class RefLog {
                 content = ByteString.EMPTY;
             }
         }
-        return RefLogArchive.newBuilder().addAllPages(pages).build();
+        return RefLogPages.createArchive(services, target, pages);
     }
 
     /** Removes the small pages at the end of {@code pages}, and returns their content followed by {@code newContent}. */
     private ByteString mergeSmallPages(List<RefLogArchive.Page> pages, ByteString newContent, int maxPageBytes) {
         ByteString content = newContent;
         while (!pages.isEmpty()
+                && pages.getLast().getLevel() == 0
                 && ChunkAddress.getSizeBytes(pages.getLast().getRecords())
                         <= Math.min(maxPageBytes, 2 * content.size())) {
             content =

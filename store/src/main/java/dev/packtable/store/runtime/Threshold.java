@@ -59,6 +59,8 @@ public enum Threshold {
 
     /** A larger page of the ref log is full. */
     REF_LOG_PAGE_BYTES(128 << 10),
+    /** An index of the ref log lists one more page than this. */
+    REF_LOG_INDEX_PAGE_COUNT(63),
     /** The issue time of a grant and the release of a name come from two clocks, and are ordered only if this far apart. */
     CLOCK_MARGIN_SECONDS(5 * 60),
     /** The history of a name that was given up longer ago expires. */
@@ -113,6 +115,8 @@ public enum Threshold {
     CHAIN_BASE_OBJECT_COUNT(16_384),
     /** A larger value or payload is split into chunks. */
     CHUNK_BYTES(256 << 10),
+    /** A compaction points to a larger chunk of its inputs, if it would write the same bytes. */
+    REWRITTEN_CHUNK_BYTES(128 << 10),
     /** This many small segments are due for a compaction. */
     COMPACTION_INPUT_COUNT(32),
     /** Recent pushes of more bytes are due for a delta search, if they are a large fraction of their pool. */

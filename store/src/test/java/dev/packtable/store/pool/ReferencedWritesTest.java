@@ -50,7 +50,7 @@ class ReferencedWritesTest {
                             .toList());
             Set<WriteId> writes = new HashSet<>();
 
-            metadata.forEachReferencedWrite(POOL, PAGE_SIZE, writes::add);
+            metadata.forEachReferencedWrite(POOL, PAGE_SIZE, writes::add, _ -> {});
 
             assertThat(writes).hasSize(CELL_COUNT);
         }

@@ -18,6 +18,7 @@ import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RefLogPages;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SnapshotInspector;
 import dev.packtable.store.segment.ObjectInfo;
@@ -48,6 +49,8 @@ final class PoolChecker {
     private final Set<RepositoryVersion> checkedVersions = new HashSet<>();
     private final NavigableMap<Long, ObjectSet> removedObjectsByTimeNanos = new TreeMap<>();
     private Set<WriteId> referencedWrites = Set.of();
+    private final Map<CellKey, Long> keyReleaseTimesNanos = new HashMap<>();
+    private Set<CellKey> indirectKeys = Set.of();
     private List<SegmentEntry> segments = List.of();
     private RoaringBitmap liveNumbers = new RoaringBitmap();
     private RoaringBitmap deadNumbers = new RoaringBitmap();
@@ -66,9 +69,12 @@ final class PoolChecker {
     void checkAfterWrite(long timeNanos, ObjectSet gainedObjects) {
         Set<WriteId> previousWrites = referencedWrites;
         referencedWrites = new HashSet<>();
-        services.metadata().forEachReferencedWrite(poolId, /* pageSize= */ 100_000, referencedWrites::add);
+        services.metadata().forEachReferencedWrite(poolId, /* pageSize= */ 100_000, referencedWrites::add, _ -> {});
         previousWrites.forEach(writeId -> releaseTimesNanos.put(writeId, timeNanos));
+        indirectKeys.forEach(key -> keyReleaseTimesNanos.put(key, timeNanos));
+        indirectKeys = Set.of();
         services.readPool(poolId).map(PoolRead::loader).ifPresent(loader -> {
+            indirectKeys = listIndirectKeys(loader);
             checkControlChunks(loader);
             checkWriteFloor(loader, previousWrites);
             checkObjects(loader);
@@ -80,12 +86,30 @@ final class PoolChecker {
     }
 
     /** {@code maxReleaseTimeNanos} is one grace period ago. */
-    void checkChunkDeletion(WriteId writeId, long maxReleaseTimeNanos) {
-        checkInvariant(!referencedWrites.contains(writeId), "P2: a chunk of the referenced %s was deleted", writeId);
+    void checkChunkDeletion(CellKey key, long maxReleaseTimeNanos) {
+        WriteId writeId = WriteId.parse(key.column());
+        checkInvariant(!isReferenced(key), "P2: a referenced chunk of %s was deleted", writeId);
         checkInvariant(
-                releaseTimesNanos.getOrDefault(writeId, Long.MIN_VALUE) <= maxReleaseTimeNanos,
+                releaseTimesNanos.getOrDefault(writeId, Long.MIN_VALUE) <= maxReleaseTimeNanos
+                        && keyReleaseTimesNanos.getOrDefault(key, Long.MIN_VALUE) <= maxReleaseTimeNanos,
                 "a chunk of %s was deleted within the grace period",
                 writeId);
+    }
+
+    private boolean isReferenced(CellKey key) {
+        return referencedWrites.contains(WriteId.parse(key.column())) || indirectKeys.contains(key);
+    }
+
+    /** Returns the chunks that segment headers and the indexes of ref logs name. */
+    private Set<CellKey> listIndirectKeys(ObjectLoader loader) {
+        Set<CellKey> keys = new HashSet<>();
+        loader.getManifest()
+                .getSegments()
+                .forEach(segment -> keys.addAll(loader.getSegment(segment).listAllKeys()));
+        services.metadata().read(poolId, PoolCell.REF_LOG_ARCHIVE.createQuery()).listAll().stream()
+                .flatMap(cell -> RefLogPages.listAll(loader, PoolCell.REF_LOG_ARCHIVE.decode(cell)).stream())
+                .forEach(page -> keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(page.getRecords()))));
+        return keys;
     }
 
     void checkAfterDelete() {
@@ -107,8 +131,8 @@ final class PoolChecker {
         return listMembers().stream().map(ModelRepository::computeReachable).reduce(liveObjects, ObjectSet::subtract);
     }
 
-    /** Describes something that maintenance has yet to remove from this pool, which has chunks of {@code storedWrites}. */
-    Optional<String> findGarbage(Collection<WriteId> storedWrites) {
+    /** Describes something that maintenance has yet to remove from this pool, which has the chunks {@code storedKeys}. */
+    Optional<String> findGarbage(Collection<CellKey> storedKeys) {
         if (!findUnreachableObjects().isEmpty()) {
             return Optional.of("the unreachable objects " + findUnreachableObjects() + " of pool " + poolId);
         }
@@ -119,7 +143,7 @@ final class PoolChecker {
                 > listMembers().size()) {
             return Optional.of("a repository record of pool " + poolId + " that no name leads to");
         }
-        return referencedWrites.containsAll(storedWrites)
+        return storedKeys.stream().allMatch(this::isReferenced)
                 ? Optional.empty()
                 : Optional.of("unreferenced chunks of pool " + poolId);
     }

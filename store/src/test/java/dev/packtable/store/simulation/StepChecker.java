@@ -84,8 +84,7 @@ final class StepChecker {
     /** Describes something that maintenance has yet to remove. */
     Optional<String> findGarbage() {
         return chunks.scanKeys(KeyRange.ALL, null, Integer.MAX_VALUE).stream()
-                .map(key -> WriteId.parse(key.column()))
-                .collect(Collectors.groupingBy(WriteId::pool))
+                .collect(Collectors.groupingBy(StepChecker::getPool))
                 .entrySet()
                 .stream()
                 .flatMap(pool -> getPoolChecker(pool.getKey()).findGarbage(pool.getValue()).stream())
@@ -136,13 +135,11 @@ final class StepChecker {
     }
 
     void onChunkDelete(List<CellKey> keys) {
-        List<WriteId> writeIds =
-                keys.stream().map(key -> WriteId.parse(key.column())).distinct().toList();
         runCheck(() -> {
-            writeIds.forEach(writeId -> getPoolChecker(writeId.pool())
-                    .checkChunkDeletion(writeId, scheduler.getTimeNanos() - gracePeriod.toNanos()));
-            writeIds.stream()
-                    .map(WriteId::pool)
+            keys.forEach(key -> getPoolChecker(getPool(key))
+                    .checkChunkDeletion(key, scheduler.getTimeNanos() - gracePeriod.toNanos()));
+            keys.stream()
+                    .map(StepChecker::getPool)
                     .distinct()
                     .forEach(pool -> getPoolChecker(pool).checkAfterDelete());
         });
@@ -153,6 +150,10 @@ final class StepChecker {
                 .map(key -> new PoolId(key.row().asReadOnlyByteBuffer().getLong()))
                 .distinct()
                 .forEach(pool -> getPoolChecker(pool).checkAfterDelete()));
+    }
+
+    private static PoolId getPool(CellKey chunkKey) {
+        return WriteId.parse(chunkKey.column()).pool();
     }
 
     /** A check runs inside a call to a table. The calling request must neither cancel it nor catch its failure. */

@@ -1,0 +1,106 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.DataLossException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChunkReuseTest {
+    private static final String TOPIC = "refs/heads/topic";
+
+    private final Random random = new Random(1);
+    private StoreFixture fixture;
+    private ObjectId tip;
+
+    @BeforeEach
+    void createRepository(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        tip = fixture.history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, tip);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2000000", "100, 20000"})
+    void compactionsRewriteFewBytesOfIncompressibleFiles(int fileCount, int fileBytes) throws IOException {
+        for (int round = 0; round < 3; round++) {
+            tip = createCommit(fileCount, fileBytes);
+            fixture.push(UPSTREAM, MAIN, tip);
+            fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        }
+        TestMaintenance.sweepTwice(fixture);
+
+        long storedBytes = fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
+        assertThat(fixture.metrics
+                        .counter("packtable.maintenance.compaction.written.bytes")
+                        .count())
+                .isLessThan(0.3 * storedBytes);
+        assertThat(sumChunkBytes()).isEqualTo(storedBytes);
+        fixture.assertCloneIsExact(UPSTREAM);
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
+                .isEmpty();
+    }
+
+    @Test
+    void gcDeletesTheReusedChunksOfADeadFileOnly() throws IOException {
+        ObjectId dropped = createCommit(1, 1_000_000);
+        fixture.push(UPSTREAM, TOPIC, dropped);
+        tip = createCommit(1, 1_000_000);
+        fixture.push(UPSTREAM, MAIN, tip);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        TestMaintenance.sweepTwice(fixture);
+        long bytesWithBoth = sumChunkBytes();
+
+        fixture.push(UPSTREAM, TOPIC, ObjectId.zeroId());
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
+        TestMaintenance.sweepTwice(fixture);
+
+        assertThat(sumChunkBytes()).isBetween(bytesWithBoth * 49 / 100, bytesWithBoth * 51 / 100);
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void lossOfAReusedChunkIsNotTakenForItsDeletion() throws IOException {
+        fixture.push(UPSTREAM, MAIN, createCommit(1, 1_000_000));
+        Set<CellKey> reusedKeys = new HashSet<>(fixture.chunks.getValues().keySet());
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        TestMaintenance.sweepTwice(fixture);
+        reusedKeys.retainAll(fixture.chunks.getValues().keySet());
+
+        fixture.chunks.getValues().remove(reusedKeys.iterator().next());
+
+        assertThatThrownBy(() -> fixture.assertCloneIsExact(UPSTREAM)).isInstanceOf(DataLossException.class);
+    }
+
+    private ObjectId createCommit(int fileCount, int fileBytes) throws IOException {
+        Map<String, String> files = new HashMap<>();
+        for (int i = 0; i < fileCount; i++) {
+            files.put("file" + random.nextLong(), TestHistory.createRandomBytes(random, fileBytes));
+        }
+        return fixture.history.createCommit(files, tip);
+    }
+
+    private long sumChunkBytes() {
+        return fixture.chunks.getValues().values().stream()
+                .mapToLong(value -> value.length)
+                .sum();
+    }
+}
