@@ -46,6 +46,12 @@ record PushValidator(
                         && history.getReferences().getType(history.getTipHandle(command.newId())) != OBJ_COMMIT,
                 "a branch must point to a commit");
         Set<String> nonFastForwardRefs = findNonFastForwards(history);
+        if (commands.getPending().stream()
+                .anyMatch(command -> nonFastForwardRefs.contains(command.name())
+                        && packIndex.findEntry(command.oldId()) != PackIndex.NOT_FOUND)) {
+            // A resent old tip whose index cell has been swept gets a new number, and so seems to be no ancestor.
+            snapshot.getLoader().checkIndexCellsRetained(snapshot::isReachable);
+        }
         commands.rejectNonFastForwards(snapshot.state(), nonFastForwardRefs);
         checkSizeLimit(history);
         checkAdoptedObjects(history, defects);

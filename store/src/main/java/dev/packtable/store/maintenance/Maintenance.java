@@ -25,9 +25,11 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
 public final class Maintenance {
@@ -49,6 +51,7 @@ public final class Maintenance {
     private final BackgroundTasks tasks;
     private final OverlayMerger overlayMerger;
     private final Compactor compactor;
+    private final Set<PoolId> collectingPools = ConcurrentHashMap.newKeySet();
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
     /** For the work of other packages, the sweep passes pools to {@code interruptedWorkResolver} and slices to {@code expirers}. */
@@ -81,7 +84,7 @@ public final class Maintenance {
                     runtime,
                     tasks,
                     options.gracePeriod(),
-                    pool -> createPoolMaintenance(pool).collectIfDue());
+                    this::tryCollectIfDue);
             tasks.scheduleRecurring("poll the GC queue", queue.getPollInterval(), queue::pollTablets);
         }
     }
@@ -148,6 +151,30 @@ public final class Maintenance {
         }
     }
 
+    /**
+     * Soon passes the result of {@code dueStateReader}, if there is one, to {@code task} under the major lease of the pool. Does nothing
+     * if that lease is taken. Returns false if maintenance is not automatic.
+     */
+    public boolean tryScheduleMajor(
+            String kind,
+            MemberId id,
+            Supplier<Optional<RepositoryState>> dueStateReader,
+            Consumer<RepositoryState> task) {
+        scheduleAutomatic(
+                kind,
+                id,
+                COMPACTION_DELAY,
+                () -> dueStateReader
+                        .get()
+                        .flatMap(_ -> Lease.tryAcquire(services.metadata(), runtime, id.pool(), Lease.Kind.MAJOR))
+                        .ifPresent(lease -> {
+                            try (lease) {
+                                dueStateReader.get().ifPresent(task);
+                            }
+                        }));
+        return options.isMaintenanceAutomatic();
+    }
+
     /** Returns whether a live process is doing major work on {@code pool}. */
     public boolean isLeased(PoolId pool) {
         PoolCells read = services.metadata().read(pool, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
@@ -168,9 +195,21 @@ public final class Maintenance {
         }
     }
 
+    /** With skewed clocks the lease excludes nobody, and further GCs of one process would preempt each other without end. */
+    private boolean tryCollectIfDue(PoolId pool) {
+        if (!collectingPools.add(pool)) {
+            return false;
+        }
+        try {
+            return createPoolMaintenance(pool).collectIfDue();
+        } finally {
+            collectingPools.remove(pool);
+        }
+    }
+
     private void collectIfDue(PoolId pool) {
         try {
-            if (!createPoolMaintenance(pool).collectIfDue()) {
+            if (!tryCollectIfDue(pool)) {
                 scheduleGarbageCollection(pool);
             }
         } catch (UnavailableException | UnknownOutcomeException e) {

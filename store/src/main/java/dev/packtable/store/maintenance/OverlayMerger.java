@@ -38,9 +38,6 @@ final class OverlayMerger {
     /** With reference counts, dropped history needs a merge only before GC. */
     private static final Duration DROPPED_HISTORY_DELAY = Duration.ofSeconds(1);
 
-    /** A push that takes less time from its read to its commit outlasts overlapping merges. */
-    private static final Duration MERGE_INTERVAL = Duration.ofSeconds(1);
-
     /** A series ends if the overlay has not filled within this time. */
     private static final Duration SERIES_IDLE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -70,7 +67,7 @@ final class OverlayMerger {
         long recordVersion = state.getRecordVersion();
         if (runtime.exceeds(Threshold.OVERLAY_REF_COUNT, state.getOverlaySize() + 1L) && !mergingMembers.contains(id)) {
             Duration delay = state.findMergeMark()
-                    .map(mark -> MERGE_INTERVAL.minus(mark.getAge(runtime)))
+                    .map(mark -> getMergeInterval().minus(mark.getAge(runtime)))
                     .filter(Duration::isPositive)
                     .orElse(Duration.ZERO);
             tasks.schedule(
@@ -103,6 +100,10 @@ final class OverlayMerger {
         return true;
     }
 
+    private Duration getMergeInterval() {
+        return Duration.ofMillis(runtime.getThreshold(Threshold.OVERLAY_MERGE_INTERVAL_MILLIS));
+    }
+
     private boolean isInSeries(RepositoryState state) {
         return state.isBusy() && hasMarkWithin(state, SERIES_TAKEOVER_TIMEOUT);
     }
@@ -131,7 +132,7 @@ final class OverlayMerger {
         tasks.schedule(
                 "continue merges of ref overlay",
                 List.of(id, mergedVersion),
-                MERGE_INTERVAL,
+                getMergeInterval(),
                 () -> RepositoryState.read(services, id)
                         .filter(current -> !current.hasMoved() && current.getOverlaySize() > 0)
                         .filter(current -> current.findMergeMark().stream()

@@ -3,7 +3,6 @@ package dev.packtable.store.pool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.runtime.Mutex;
@@ -31,9 +30,11 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class NumberAllocator {
     /** No allocated number is this high. */
-    public static final int MAX_NUMBER = 2_000_000_000;
+    public static final int MAX_NUMBER = Threshold.POOL_NUMBER_COUNT.getDefaultValue();
 
     private static final int MAX_BLOCK_SIZE = 16_384;
+
+    private static final int MIN_BLOCK_COUNT = 64;
 
     private static final int MAX_POOL_COUNT = 20_000;
 
@@ -107,7 +108,7 @@ public final class NumberAllocator {
                 throw e;
             }
 
-            block.nextSize = Math.min(MAX_BLOCK_SIZE, 2 * block.nextSize);
+            block.nextSize = Math.min(Math.min(MAX_BLOCK_SIZE, getMaxCount() / MIN_BLOCK_COUNT), 2 * block.nextSize);
         }
     }
 
@@ -122,7 +123,7 @@ public final class NumberAllocator {
         if (services.metadata().isEnabled(ClusterVersion.V4)
                 && writeCounter(
                                 pool,
-                                new Condition.CounterAtMost(key, MAX_NUMBER - size),
+                                new Condition.CounterAtMost(key, getMaxCount() - size),
                                 new Mutation.Increment(key, size))
                         instanceof WriteResult.Incremented incremented) {
             return (int) (incremented.counterValue() - size);
@@ -150,15 +151,18 @@ public final class NumberAllocator {
                 // The table may have lost reservations whose numbers are still in index cells and caches.
                 start = Math.max(start, findMaxIndexedNumber(pool)) + RECOVERY_GAP;
             }
-            if (start + size > MAX_NUMBER) {
-                throw new InvalidRequestException(
-                        "pool " + pool + " has used its " + MAX_NUMBER + " object numbers; detach the repository");
+            if (start + size > getMaxCount()) {
+                throw new NumbersExhaustedException(pool, getMaxCount(), size);
             }
             return writeCounter(pool, Condition.requireUnchanged(cell), PoolCell.NEXT_NUMBER.createPut(start + size))
                             .isApplied()
                     ? Optional.of((int) start)
                     : Optional.empty();
         });
+    }
+
+    private int getMaxCount() {
+        return services.runtime().getThreshold(Threshold.POOL_NUMBER_COUNT);
     }
 
     private int findMaxIndexedNumber(PoolId pool) {

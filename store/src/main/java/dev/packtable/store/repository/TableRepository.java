@@ -30,6 +30,7 @@ import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.NumbersExhaustedException;
 import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.SegmentEntry;
@@ -66,6 +67,7 @@ record TableRepository(
         Maintenance maintenance,
         NameRegistry names,
         EventFeed events,
+        PoolRenewer renewer,
         @Nullable QuarantinedPack quarantine)
         implements Repository {
     TableRepository(
@@ -75,8 +77,9 @@ record TableRepository(
             TrailerCache trailers,
             Maintenance maintenance,
             NameRegistry names,
-            EventFeed events) {
-        this(services, state, pushes, trailers, maintenance, names, events, null);
+            EventFeed events,
+            PoolRenewer renewer) {
+        this(services, state, pushes, trailers, maintenance, names, events, renewer, null);
     }
 
     @Override
@@ -216,6 +219,8 @@ record TableRepository(
             // If the push took effect, the client's retry finds nothing to send.
             notifier.onChange(state);
             throw e;
+        } catch (NumbersExhaustedException e) {
+            throw renewer.onExhaustion(state, e);
         }
         return finishPush(outcome, notifier);
     }
@@ -244,7 +249,8 @@ record TableRepository(
     @Override
     public Optional<Repository> openQuarantine(String quarantineId) {
         return QuarantinedPack.read(services, state, quarantineId)
-                .map(pack -> new TableRepository(services, state, pushes, trailers, maintenance, names, events, pack));
+                .map(pack -> new TableRepository(
+                        services, state, pushes, trailers, maintenance, names, events, renewer, pack));
     }
 
     @Override
@@ -292,6 +298,7 @@ record TableRepository(
         if (priorState != null) {
             RequestCancellation.recordCommit();
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
+            renewer.onPush(priorState);
             notifier.onChange(priorState);
         }
         return outcome.results();

@@ -96,6 +96,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final IdRegistry ids;
     private final Maintenance maintenance;
     private final Recovery recovery;
+    private final PoolRenewer renewer;
     private final EventFeed events;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
@@ -133,6 +134,8 @@ public final class TableRepositoryStore implements RepositoryStore {
                 memory,
                 pool -> createDetacher().resolveIfInterrupted(pool),
                 List.of(names.getHistory()::expireCells, events::expireCells));
+        renewer = new PoolRenewer(
+                services, maintenance, member -> createDetacher().detach(member, ProgressListener.NONE));
         recovery =
                 new Recovery(maintenance, (member, progress) -> createDetacher().detach(member, progress));
     }
@@ -445,7 +448,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     private Repository toRepository(RepositoryState state) {
-        return new TableRepository(services, state, pushes, trailers, maintenance, names, events);
+        return new TableRepository(services, state, pushes, trailers, maintenance, names, events, renewer);
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */

@@ -8,6 +8,8 @@ public enum Threshold {
     SIZE_CHECKPOINT_OBJECT_COUNT(500),
     /** The spare object numbers in the first block that a front end reserves in a pool. */
     FIRST_NUMBER_BLOCK_SIZE(256),
+    /** The object numbers of a pool. Unlike the other thresholds, it must be well above the objects of a repository. */
+    POOL_NUMBER_COUNT(2_000_000_000),
     /** A single read of a larger object composes its deltas instead of applying each. */
     REPLAYED_OBJECT_BYTES(64 << 10),
     /** The intermediate results of a larger object's delta chain are not computed for later reads. */
@@ -48,6 +50,8 @@ public enum Threshold {
     OVERLAY_REF_COUNT(32),
     /** A fork first merges a larger overlay of branches and tags, so that it and later forks share those instead of copying them. */
     COPIED_REF_COUNT(4),
+    /** Merges of a full overlay are this far apart. A push that takes less from its read to its commit does not retry for them. */
+    OVERLAY_MERGE_INTERVAL_MILLIS(1000),
     /** With a larger overlay, a request first tries to prove an object reachable from a few refs. */
     UNWITNESSED_OVERLAY_REF_COUNT(4),
     /** A merge of the overlay absorbs no layer of more rows. Those are merged beside it. */

@@ -13,4 +13,5 @@ record ClientContext(
         EventConsumer events,
         RefusalChecker refusals,
         int initialClusterVersion,
-        int clockMarginSeconds) {}
+        int clockMarginSeconds,
+ int poolNumberCount) {}

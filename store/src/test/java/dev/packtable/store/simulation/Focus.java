@@ -11,6 +11,8 @@ enum Focus {
     REFS,
     /** Bursts of small pushes, which share batches, refs and new objects. */
     BATCHES,
+    /** Ref updates are so frequent that the merges of the overlay overlap. */
+    BUSY,
     /** Requests name objects that only another member of the pool reaches. */
     ISOLATION
 }

@@ -51,13 +51,8 @@ final class MaintenanceOperation extends Operation {
 
     @Override
     void checkEffect(Transition transition) {
-        ModelRepository before = transition.before();
-        ModelRepository after = transition.after();
         checkInvariant(
-                tasks.contains(MaintenanceTask.DETACH)
-                        && transition.isUpdateOf(name)
-                        && after.equals(new ModelRepository(
-                                before.id(), after.pool(), before.settings(), before.refs(), before.refLog())),
+                tasks.contains(MaintenanceTask.DETACH) && transition.isUpdateOf(name) && transition.changesOnlyPool(),
                 "%s of %s caused %s",
                 tasks,
                 name,

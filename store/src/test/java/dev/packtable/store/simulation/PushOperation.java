@@ -434,6 +434,12 @@ final class PushOperation extends Operation {
     }
 
     private boolean mayReportInvalidRequest(String message) {
+        if (message.endsWith(" object numbers; detach the repository")) {
+            int pushedCount = ObjectSet.ofClosure(tips).indexes().cardinality();
+            return listStates(name).stream()
+                    .anyMatch(state -> state.computeReachable().indexes().cardinality() + pushedCount
+                            > context.poolNumberCount() / 4 * 3);
+        }
         return message.contains(" is not in the pool of ")
                 ? !hasSourceInPool()
                 : message.startsWith("the pack has unresolved deltas") && mayLackDeltaBase();

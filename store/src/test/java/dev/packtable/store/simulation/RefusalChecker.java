@@ -45,6 +45,9 @@ record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration graceP
             return scheduler.getTimeNanos() - operation.getStartNanos() >= CALLBACK_TIMEOUT.toNanos()
                     && faults.hasDelayedSince(operation.getStartNanos());
         }
+        if (message.startsWith("the pool has used its object numbers")) {
+            return steps.hasFewNumbers();
+        }
         if (message.startsWith("the detach lost its lease")) {
             return hasLostCopy(operation);
         }

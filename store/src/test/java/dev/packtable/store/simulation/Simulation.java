@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: a few front ends and clients on shared tables. All that it does is a function of its seed. */
 final class Simulation {
+    /** Usually enough for the objects that one repository of {@link Focus#GC} reaches. */
+    private static final int MIN_POOL_NUMBER_COUNT = 120;
+
     private static final long OFF_HEAP_CACHE_BYTES = 1 << 30;
     private static final long CACHE_BYTES = 256 << 20;
     private static final int MAX_ATTEMPT_COUNT = 30;
@@ -76,9 +79,21 @@ final class Simulation {
                 random.nextDuration(200, focus == Focus.GC ? 2000 : 20_000),
                 random.nextDuration(4000, focus == Focus.DETACH ? 20_000 : 300_000));
         thresholds = SimulatedRuntime.createThresholds(random);
+        if (focus == Focus.BUSY) {
+            thresholds.put(Threshold.OVERLAY_REF_COUNT, random.nextInt(1, 4));
+            thresholds.put(Threshold.UNCOUNTED_REF_COUNT, 1);
+        }
+        thresholds.put(
+                Threshold.POOL_NUMBER_COUNT,
+                focus == Focus.GC && random.nextBoolean(0.3)
+                        ? random.nextInt(MIN_POOL_NUMBER_COUNT, 2 * MIN_POOL_NUMBER_COUNT)
+                        : Threshold.POOL_NUMBER_COUNT.getDefaultValue());
+        if (hasFewNumbers()) {
+            thresholds.merge(Threshold.FIRST_NUMBER_BLOCK_SIZE, MIN_POOL_NUMBER_COUNT / 8, Math::min);
+        }
         metadata = new ShardedMetadataTable(
                 random.nextLogUniform(1, 8),
-                focus == Focus.BATCHES
+                focus == Focus.BATCHES || focus == Focus.BUSY
                         ? VersionRange.SUPPORTED.max()
                         : random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
         Tables storage = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
@@ -88,7 +103,7 @@ final class Simulation {
                 .toList();
         model = new Model(scheduler, names, graph, storage, scratchDirectory);
         EventConsumer events = new EventConsumer(metadata.getClusterVersion());
-        checker = new StepChecker(scheduler, model, events, graph, storage, options);
+        checker = new StepChecker(scheduler, model, events, graph, storage, options, hasFewNumbers());
         tables = new Tables(
                 new SimulatedContentTable(
                         "chunks", storage.chunks(), scheduler, random, faults, checker::onChunkDelete),
@@ -113,7 +128,8 @@ final class Simulation {
                 events,
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
                 metadata.getClusterVersion(),
-                thresholds.get(Threshold.CLOCK_MARGIN_SECONDS));
+                thresholds.get(Threshold.CLOCK_MARGIN_SECONDS),
+thresholds.get(Threshold.POOL_NUMBER_COUNT));
         workload = new Workload(context, focus);
     }
 
@@ -159,6 +175,10 @@ final class Simulation {
         }
     }
 
+    private boolean hasFewNumbers() {
+        return thresholds.get(Threshold.POOL_NUMBER_COUNT) < Threshold.POOL_NUMBER_COUNT.getDefaultValue();
+    }
+
     /** A client waits for its operations, but not for long, so that others go on while one is paused. */
     private void runClients() {
         int clientCount = random.nextInt(1, 5);
@@ -199,11 +219,19 @@ final class Simulation {
         for (ModelRepository repository : model.listRepositories()) {
             RepositoryName name = repository.getName();
             runUntilSuccess(() -> workload.createValidPush(name));
-            if (checkedPools.add(repository.pool())) {
+            if (hasFewNumbers()) {
+                // That push may start a detach.
+                scheduler.sleep(Duration.ofMinutes(1));
+            }
+            PoolId pool = model.listRepositories().stream()
+                    .filter(current -> current.getName().equals(name))
+                    .findFirst()
+                    .orElseThrow()
+                    .pool();
+            if (checkedPools.add(pool)) {
                 runUntilSuccess(() -> new MaintenanceOperation(
                         context, name, EnumSet.of(MaintenanceTask.GC, MaintenanceTask.VERIFY)));
-                ObjectSet unreachable =
-                        checker.getPoolChecker(repository.pool()).findUnreachableObjects();
+                ObjectSet unreachable = checker.getPoolChecker(pool).findUnreachableObjects();
                 checkInvariant(unreachable.isEmpty(), "GC of %s left the unreachable objects %s", name, unreachable);
             }
             runUntilSuccess(() -> new FetchOperation(context, name, true));

@@ -40,6 +40,7 @@ final class StepChecker {
     private final ContentTable chunks;
     private final ChunkStore chunkStore;
     private final Duration gracePeriod;
+    private final boolean hasFewNumbers;
     private final Function<PoolId, PoolChecker> checkerFactory;
     private final Map<PoolId, PoolChecker> poolCheckers = new HashMap<>();
     private final List<PoolWrite> poolWrites = new ArrayList<>();
@@ -56,7 +57,9 @@ final class StepChecker {
             EventConsumer events,
             ObjectGraph graph,
             Tables storage,
-            StoreOptions options) {
+            StoreOptions options,
+            boolean hasFewNumbers) {
+        this.hasFewNumbers = hasFewNumbers;
         this.events = events;
         this.scheduler = scheduler;
         this.model = model;
@@ -75,6 +78,11 @@ final class StepChecker {
 
     ByteString readValue(StoredValue value) {
         return chunkStore.readValue(value);
+    }
+
+    /** Returns whether pools have so few object numbers that their members are detached in the background. */
+    boolean hasFewNumbers() {
+        return hasFewNumbers;
     }
 
     PoolChecker getPoolChecker(PoolId pool) {
@@ -122,7 +130,9 @@ final class StepChecker {
             Optional<Transition> change = model.observeChange(partition);
             change.ifPresent(transition -> {
                 scheduler.recordEvent(transition::toString);
-
+                if (operation == null && hasFewNumbers && transition.changesOnlyPool()) {
+                    return;
+                }
                 checkInvariant(operation != null, "background work changed a repository: %s", transition);
                 operation.recordEffect(transition);
                 events.recordTransition(transition, operation);

@@ -20,6 +20,13 @@ record Transition(
                 : after.computeReachable().subtract(isCreation() ? ObjectSet.EMPTY : before.computeReachable());
     }
 
+    boolean changesOnlyPool() {
+        return !isCreation()
+                && !isDeletion()
+                && after.equals(new ModelRepository(
+                        before.id(), after.pool(), before.settings(), before.refs(), before.refLog()));
+    }
+
     boolean isUpdateOf(RepositoryName name) {
         return !isCreation() && !isDeletion() && before.getName().equals(name);
     }

@@ -41,6 +41,7 @@ final class Workload {
             case NAMES -> addNameGenerators();
             case DETACH -> addDetachGenerators();
             case BATCHES -> addBatchGenerators();
+            case BUSY -> addBusyGenerators();
             case REFS -> addRefGenerators();
             case ISOLATION -> addIsolationGenerators();
         }
@@ -133,6 +134,19 @@ final class Workload {
         addGenerator(2, this::createFetch);
         addGenerator(3, this::createFork);
         addGenerator(2, this::createListing);
+        addGenerator(1, this::createSettingsUpdate);
+        addGenerator(1, this::createDeletion);
+    }
+
+    private void addBusyGenerators() {
+        addGroupGenerator(4, this::createPushBurst);
+        addGenerator(8, this::createRefUpdate);
+        addGenerator(4, this::createDeletionPush);
+        addGenerator(8, this::createFetch);
+        addGenerator(3, this::createRead);
+        addGenerator(1, () -> createMaintenance(MaintenanceTask.GC));
+        addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
+        addGenerator(1, this::createFork);
         addGenerator(1, this::createSettingsUpdate);
         addGenerator(1, this::createDeletion);
     }
