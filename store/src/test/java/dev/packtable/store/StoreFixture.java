@@ -10,6 +10,7 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.ContentTable;
@@ -72,6 +73,26 @@ public final class StoreFixture {
         StoreRuntime runtime = new SystemRuntime(metrics);
         return new TableRepositoryStore(
                 storeTables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), hasher);
+    }
+
+    /** Returns a store whose compactions reuse no chunk, like those of compressible or changed content. */
+    public RepositoryStore createRewritingStore(Tables storeTables) {
+        StoreRuntime system = new SystemRuntime(metrics);
+        StoreRuntime runtime = (StoreRuntime) Proxy.newProxyInstance(
+                StoreRuntime.class.getClassLoader(),
+                new Class<?>[] {StoreRuntime.class},
+                (_, method, arguments) ->
+                        method.getName().equals("exceeds") && arguments[0] == Threshold.REWRITTEN_CHUNK_BYTES
+                                ? false
+                                : method.invoke(system, arguments));
+        return new TableRepositoryStore(storeTables, createOptions(scratchDirectory, false), runtime);
+    }
+
+    /** Compacts the pool of {@link #UPSTREAM} into new chunks only. */
+    public void rewriteAllChunks() {
+        try (RepositoryStore rewriting = createRewritingStore(tables)) {
+            rewriting.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.COMPACT), ProgressListener.NONE);
+        }
     }
 
     /** Returns a reader of the pools, with empty caches. */

@@ -79,12 +79,8 @@ public final class Maintenance {
             SweepScheduler sweeps = new SweepScheduler(
                     tables, services, options, tasks, rows -> createScan(tables.chunks(), rows), expirers);
             tasks.scheduleRecurring("sweep", sweeps.getCheckInterval(), sweeps::sweepDueSlices);
-            GcQueue queue = new GcQueue(
-                    tables.metadata(),
-                    runtime,
-                    tasks,
-                    options.gracePeriod(),
-                    this::tryCollectIfDue);
+            GcQueue queue =
+                    new GcQueue(tables.metadata(), runtime, tasks, options.gracePeriod(), this::tryCollectIfDue);
             tasks.scheduleRecurring("poll the GC queue", queue.getPollInterval(), queue::pollTablets);
         }
     }

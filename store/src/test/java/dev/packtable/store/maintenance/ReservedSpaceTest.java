@@ -12,7 +12,6 @@ import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
 import dev.packtable.store.TestHistory;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.UnavailableException;
@@ -57,7 +56,7 @@ class ReservedSpaceTest {
                     }
                 });
         Tables tables = new Tables(chunks, fixture.objectIndex, fixture.tables.metadata());
-        try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
+        try (RepositoryStore store = fixture.createRewritingStore(tables)) {
             store.runMaintenance(UPSTREAM, Set.of(tasks), ProgressListener.NONE);
         }
     }

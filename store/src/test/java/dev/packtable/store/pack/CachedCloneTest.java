@@ -72,7 +72,7 @@ class CachedCloneTest {
             for (int i = 0; i < 6; i++) {
                 frontend.measureCloneReadBytes();
             }
-            fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+            fixture.rewriteAllChunks();
 
             assertThat(frontend.measureCloneReadBytes()).isGreaterThan(PACK_BYTES);
             frontend.measureCloneReadBytes();
@@ -99,8 +99,22 @@ class CachedCloneTest {
         assertNothingIsRefilled();
 
         Files.write(file, list);
-        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        fixture.rewriteAllChunks();
         assertNothingIsRefilled();
+    }
+
+    @Test
+    void refillsChunksThatACompactionHasReused() throws IOException {
+        try (Frontend first = new Frontend(2 * PACK_BYTES);
+                var _ = first.refillCache()) {
+            first.measureCloneReadBytes();
+        }
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+
+        try (Frontend restarted = new Frontend(2 * PACK_BYTES)) {
+            restarted.refillCache();
+            assertThat(restarted.measureCloneReadBytes()).isLessThan(PACK_BYTES / 2);
+        }
     }
 
     private void assertNothingIsRefilled() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
-import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
@@ -183,7 +182,7 @@ class RelocationTest {
         List<CellKey> keys = loader.getManifest().getSegments().stream()
                 .flatMap(segment -> loader.getSegment(segment).listAllKeys().stream())
                 .toList();
-        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        fixture.rewriteAllChunks();
         return keys;
     }
 }

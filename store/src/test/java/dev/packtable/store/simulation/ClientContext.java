@@ -14,4 +14,4 @@ record ClientContext(
         RefusalChecker refusals,
         int initialClusterVersion,
         int clockMarginSeconds,
- int poolNumberCount) {}
+        int poolNumberCount) {}

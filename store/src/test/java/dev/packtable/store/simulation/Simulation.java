@@ -129,7 +129,7 @@ final class Simulation {
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
                 metadata.getClusterVersion(),
                 thresholds.get(Threshold.CLOCK_MARGIN_SECONDS),
-thresholds.get(Threshold.POOL_NUMBER_COUNT));
+                thresholds.get(Threshold.POOL_NUMBER_COUNT));
         workload = new Workload(context, focus);
     }
 
