@@ -1,7 +1,9 @@
 package dev.packtable.chaos.workload;
 
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
+import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Response;
 import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
@@ -20,6 +22,9 @@ import java.util.random.RandomGenerator;
 final class ForkNetworkRound {
     private static final int TAGGING_CLIENT_COUNT = 2;
     private static final int BATCHES_PER_TAGGING_CLIENT = 2;
+    private static final int BURST_PUSH_COUNT = 16;
+    private static final int BURST_BRANCH_COUNT = 5;
+    private static final int PUSHES_PER_SHARED_COMMIT = 4;
     private static final int MAX_LISTING_COUNT = 50;
     private static final int LISTING_PAGE_SIZE = 100;
     private static final int ROUNDS_PER_TRANSFER = 4;
@@ -57,6 +62,8 @@ final class ForkNetworkRound {
             if (random.nextInt(ROUNDS_PER_TRANSFER) == 0) {
                 transferRepositories();
             }
+            pushBurst();
+            cloneRepositories();
         }
         // The audit reads the retained networks after all faults.
         if (random.nextInt(ROUNDS_PER_RETAINED_NETWORK) > 0) {
@@ -100,6 +107,25 @@ final class ForkNetworkRound {
             Push push = network.createForkPush(refs);
             tasks.add(() -> sendPush(client, prefix + forkName, push));
         });
+        Parallel.forEach(tasks, Parallel.Task::run);
+    }
+
+    /** Small pushes through one front end form batches. Some create the same branch, and some have the same new commit. */
+    private void pushBurst() throws IOException {
+        RecordingClient client = selectClient();
+        GeneratedCommit sharedCommit = new GeneratedCommit(network.base(), random);
+        List<Parallel.Task> tasks = new ArrayList<>();
+        for (int index = 0; index < BURST_PUSH_COUNT; index++) {
+            String name = selectName();
+            Push push = Push.ofCommits(
+                    R_HEADS + "burst-" + random.nextInt(BURST_BRANCH_COUNT),
+                    RefChange.ZERO_ID,
+                    random.nextInt(PUSHES_PER_SHARED_COMMIT) == 0
+                            ? sharedCommit
+                            : new GeneratedCommit(network.base(), random),
+                    network.base());
+            tasks.add(() -> sendPush(client, name, push));
+        }
         Parallel.forEach(tasks, Parallel.Task::run);
     }
 
