@@ -30,6 +30,10 @@ final class MemoryAccount {
         reservation.shrinkTo(usedBytes.addAndGet(-byteCount) / STEP_BYTES * STEP_BYTES);
     }
 
+    long getUsedBytes() {
+        return usedBytes.get();
+    }
+
     long getReservedBytes() {
         return reservation.getSizeBytes();
     }

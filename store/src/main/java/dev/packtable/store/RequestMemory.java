@@ -44,6 +44,22 @@ public final class RequestMemory {
         }
     }
 
+    /** Returns a scope whose end releases what {@link #reserveMemory} has reserved within it. */
+    public static Scope openScope() {
+        if (!RequestTask.isBound()) {
+            return () -> {};
+        }
+        MemoryAccount query = RequestTask.getCurrent().context.query;
+        long usedBytes = query.getUsedBytes();
+        return () -> query.removeBytes(Math.max(0, query.getUsedBytes() - usedBytes));
+    }
+
+    /** See {@link #openScope}. */
+    public interface Scope extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** Counts the bytes of {@link #reserveMemory}, past and future, against {@code use}. No task may be running. */
     public static void transferMemory(MemoryUse use) {
         if (RequestTask.isBound()) {

@@ -9,6 +9,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestContext;
 import dev.packtable.store.RequestCpu;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.UnavailableException;
@@ -85,6 +86,9 @@ final class TipQueue {
         CommitChain.checkWritable(call, repository);
         Key key = new Key(
                 call.api().getRepositoryName(), repository.getId(), call.body().getRefName());
+        if (call.body() instanceof CommitRequests.MergeBody && hasWaiters(key)) {
+            prefetchMerge(call);
+        }
         Waiter waiter = new Waiter(call);
         if (!enqueue(key, waiter)) {
             RequestContext.startCommitWait();
@@ -98,6 +102,15 @@ final class TipQueue {
             return leadChains(key, waiter);
         } finally {
             removeLeader(key);
+        }
+    }
+
+    /** Merges into the stored tip, and discards the result. The leader, which works serially, then finds the objects in the caches. */
+    private void prefetchMerge(CommitCall call) {
+        try (var _ = RequestMemory.openScope()) {
+            var _ = new CommitChain(access, call);
+        } catch (IOException | MergeConflictException | RuntimeException _) {
+            // Only the result at the call's turn counts.
         }
     }
 
@@ -126,16 +139,18 @@ final class TipQueue {
                 lock.acquire(hasLostRace);
                 // A call that changes nothing is answered from the read, which must start after its arrival.
                 List<Waiter> candidates = claimFollowers(key, leader, maxLength - 1);
-                CommitChain chain = new CommitChain(access, leader.call);
-                List<Waiter> followers = appendFollowers(chain, candidates);
-                RefResult result = pushChain(key, chain, followers);
-                if (result.equals(RefResult.OUTDATED)) {
-                    hasLostRace = true;
-                } else if (result instanceof RefResult.Updated || followers.isEmpty()) {
-                    chain.requireUpdated(result);
-                    return chain.getLinks().getFirst();
-                } else {
-                    maxLength = (1 + followers.size()) / 2;
+                try (var _ = RequestMemory.openScope()) {
+                    CommitChain chain = new CommitChain(access, leader.call);
+                    List<Waiter> followers = appendFollowers(chain, candidates);
+                    RefResult result = pushChain(key, chain, followers);
+                    if (result.equals(RefResult.OUTDATED)) {
+                        hasLostRace = true;
+                    } else if (result instanceof RefResult.Updated || followers.isEmpty()) {
+                        chain.requireUpdated(result);
+                        return chain.getLinks().getFirst();
+                    } else {
+                        maxLength = (1 + followers.size()) / 2;
+                    }
                 }
                 releaseClaims(key);
                 if (leader.hasExpired()) {
@@ -186,6 +201,10 @@ final class TipQueue {
 
     private static UnavailableException createTimeoutError() {
         return new UnavailableException("other updates kept the ref busy for over " + TIMEOUT.toSeconds() + " s");
+    }
+
+    private synchronized boolean hasWaiters(Key key) {
+        return waitersByRef.containsKey(key);
     }
 
     /** Returns whether {@code waiter} is the leader. */

@@ -69,11 +69,40 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
         try {
             computeSize(INHERITED_REFS_SCOPE, state.computeInheritedReachable());
         } catch (DataLossException | DanglingReferenceException e) {
-            LOG.warn("the size of {} is unknown: {}", state.getRecord().getName(), e.getMessage());
+            logUnknownSize(e);
         }
         readCells(INHERITED_REFS_SCOPE)
                 .forEach(cell -> write.require(Condition.requireUnchanged(cell))
                         .put(PoolCell.SIZE.getKey(fork.member(), ALL_REFS_SCOPE), cell.value()));
+    }
+
+    /**
+     * Stores a checkpoint for forks of a busy repository, whose own checkpoint is replaced too often for {@link #addToFork}. It can be
+     * published while the control cell is unchanged.
+     */
+    public Optional<SizeCheckpoint> writeForkCheckpoint() {
+        try {
+            RoaringBitmap objects = state.computeInheritedReachable();
+            return Optional.of(writeCheckpoint(objects, computeSize(INHERITED_REFS_SCOPE, objects)));
+        } catch (DataLossException | DanglingReferenceException e) {
+            logUnknownSize(e);
+            return Optional.empty();
+        }
+    }
+
+    public static void addToFork(PoolWrite write, MemberId fork, SizeCheckpoint checkpoint) {
+        write.add(PoolCell.SIZE.createPut(checkpoint, fork.member(), ALL_REFS_SCOPE));
+    }
+
+    private void logUnknownSize(RuntimeException cause) {
+        LOG.warn("the size of {} is unknown: {}", state.getRecord().getName(), cause.getMessage());
+    }
+
+    private SizeCheckpoint writeCheckpoint(RoaringBitmap objects, long sizeBytes) {
+        return SizeCheckpoint.newBuilder()
+                .setObjects(services.writeValue(state.getLoader().getSnapshot(), Codecs.encodeBitmap(objects.clone())))
+                .setSizeBytes(sizeBytes)
+                .build();
     }
 
     private long computeSize(long scope, RoaringBitmap objects) {
@@ -121,11 +150,7 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
 
     private boolean trySave(long scope, RoaringBitmap objects, long sizeBytes) {
         try {
-            SizeCheckpoint checkpoint = SizeCheckpoint.newBuilder()
-                    .setObjects(
-                            services.writeValue(state.getLoader().getSnapshot(), Codecs.encodeBitmap(objects.clone())))
-                    .setSizeBytes(sizeBytes)
-                    .build();
+            SizeCheckpoint checkpoint = writeCheckpoint(objects, sizeBytes);
             return state.startWrite()
                     .add(PoolCell.SIZE.createPut(checkpoint, state.getId().member(), scope))
                     .tryCommit();

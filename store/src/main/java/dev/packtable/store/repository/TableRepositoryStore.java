@@ -36,6 +36,7 @@ import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.SizeCheckpoint;
 import dev.packtable.store.recovery.Recovery;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.InheritedRefs;
@@ -60,6 +61,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -82,6 +84,8 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     /** After this many attempts with {@link PendingForks}, a fork pauses its parent's pushes. */
     private static final int MAX_FORK_MARKER_COUNT = 5;
+
+    private static final Duration FORK_GATHER_DELAY = Duration.ofMillis(100);
 
     private final Tables tables;
     private final StoreRuntime runtime;
@@ -120,7 +124,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         names = new NameRegistry(services, tables, caches.derived(), runtime);
         pushes = new PushProcessor(services, runtime, memory, options.maxPackBytes(), names::refreshState);
         pendingForks = new PendingForks(services);
-        sharedReads = new SharedReads(runtime);
+        sharedReads = new SharedReads(runtime, FORK_GATHER_DELAY);
         ids = new IdRegistry(services, tables.metadata(), names);
         events = new EventFeed(tables.metadata(), services, names::findState, runtime);
         if (options.isMaintenanceAutomatic()) {
@@ -198,8 +202,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         AtomicInteger markerCount = new AtomicInteger();
         return PoolTransaction.call(runtime, "creating " + name, transaction -> {
             NameRegistry.Reservation reservation = lastReservation.get();
-            // Without a marker, a push conflicts with this write from the read of the parent on, so a retry does all
-            // else first.
+            // Without a marker, a push conflicts from the read of the parent on, so a retry does all else first.
             // A concurrent fork may have drawn the same member ID.
             if (reservation != null
                     && (names.isFenced(reservation)
@@ -241,10 +244,12 @@ public final class TableRepositoryStore implements RepositoryStore {
                 parent = inheritance.parent();
                 refs = inheritance.refs();
                 write = parent.startWrite().require(hasMarker);
+                inheritance.size().ifPresent(checkpoint -> RepositorySize.addToFork(write, id, checkpoint));
             } else {
                 write = parent.startWrite()
                         .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
                         .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)));
+                new RepositorySize(services, parent).addToFork(write, id);
             }
             if (markerCount.get() > 0) {
                 PendingForks.addMarkerDeletion(write, id);
@@ -255,7 +260,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .excludeFromGc(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(write::add);
-            new RepositorySize(services, parent).addToFork(write, id);
+
             ids.reserveId(restoredId, id).forEach(write::require);
             for (RefEntry ref : refs.overlay()) {
                 write.put(
@@ -267,13 +272,16 @@ public final class TableRepositoryStore implements RepositoryStore {
         });
     }
 
-    /** Concurrent forks of a busy parent share this, and so the ref layer that it may store. */
+    /** Concurrent forks of a busy parent share this, and so the ref layer and the size checkpoint that it stores. */
     private Inheritance readInheritance(RepositoryName parentName) {
         RepositoryState parent = names.getState(parentName);
-        return new Inheritance(parent, InheritedRefs.create(services, parent));
+        return new Inheritance(
+                parent,
+                InheritedRefs.create(services, parent),
+                new RepositorySize(services, parent).writeForkCheckpoint());
     }
 
-    private record Inheritance(RepositoryState parent, InheritedRefs refs) {
+    private record Inheritance(RepositoryState parent, InheritedRefs refs, Optional<SizeCheckpoint> size) {
         boolean hasSameParent(RepositoryState approved) {
             return parent.getId().equals(approved.getId())
                     && parent.hasNameSince(approved)

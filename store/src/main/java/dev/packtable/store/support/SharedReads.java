@@ -32,9 +32,16 @@ public final class SharedReads {
     }
 
     private final StoreRuntime runtime;
+    private final Duration gatherDelay;
     private final Map<Key<?>, Read> latestReads = new ConcurrentHashMap<>();
 
     public SharedReads(StoreRuntime runtime) {
+        this(runtime, Duration.ZERO);
+    }
+
+    /** Each read waits {@code gatherDelay} for further callers, which limits the rate of expensive ones. */
+    public SharedReads(StoreRuntime runtime, Duration gatherDelay) {
+        this.gatherDelay = gatherDelay;
         this.runtime = runtime;
     }
 
@@ -64,6 +71,9 @@ public final class SharedReads {
     private <V> V runRead(Key<V> key, Read own, @Nullable Read previous, Supplier<V> reader) {
         Optional<Supplier<Object>> outcome = Optional.empty();
         try {
+            if (gatherDelay.isPositive()) {
+                Tasks.sleep(runtime, gatherDelay);
+            }
             if (previous != null) {
                 var _ = Tasks.awaitCompletion(runtime, previous.outcome, MAX_START_DELAY);
             }
