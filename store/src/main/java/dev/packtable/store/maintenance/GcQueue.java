@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -53,6 +55,9 @@ final class GcQueue {
     private final Duration gracePeriod;
     private final Duration claimDuration;
     private final Predicate<PoolId> collector;
+
+    /** Front ends with different clocks take each other's claims and leases, and concurrent GCs of one pool preempt each other. */
+    private final Set<PoolId> runningPools = ConcurrentHashMap.newKeySet();
 
     /** {@code collector} runs the GC of a pool, and returns false if that is still due. */
     GcQueue(
@@ -192,6 +197,9 @@ final class GcQueue {
 
     /** A failure that needs an operator is logged and counted, and only the sweep tries that pool again. */
     private boolean shouldRetryAfterRun(PoolId pool) {
+        if (!runningPools.add(pool)) {
+            return true;
+        }
         AtomicBoolean shouldRetry = new AtomicBoolean();
         tasks.runNow("gc", pool, () -> {
             try {
@@ -199,6 +207,8 @@ final class GcQueue {
             } catch (UnavailableException | UnknownOutcomeException e) {
                 shouldRetry.set(true);
                 throw e;
+            } finally {
+                runningPools.remove(pool);
             }
         });
         return shouldRetry.get();
