@@ -11,15 +11,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the route that matches a request, and turns its failure into an error response. Thread-safe. */
 public final class Router {
     private static final int RETRY_AFTER_SECONDS = 2;
 
-    /** Two or more segments. It ends before {@code /-/}, and does not match a path of the REST API. */
-    private static final String REPOSITORY_REGEX = "(?!api/v1/repositories/)(?<repository>[^/]+/(?:(?!/-/).){1,300})";
+    /** Two or more segments, and no path of the REST API. {@link #matchPath} makes it end before {@code /-/}. */
+    private static final String REPOSITORY_REGEX = "(?!api/v1/repositories/)(?<repository>[^/]+/.{1,300})";
 
-    private record CompiledRoute(Route route, Pattern pathPattern) {}
+    /** {@code suffix} follows the last parameter. It excludes most routes faster than the pattern would. */
+    private record CompiledRoute(Route route, String suffix, boolean hasRepository, Pattern pathPattern) {}
 
     private final List<CompiledRoute> routes;
     private final RequestTracker tracker;
@@ -51,8 +53,8 @@ public final class Router {
         HttpMethod method = exchange.getMethod().equals(HttpMethod.HEAD) ? HttpMethod.GET : exchange.getMethod();
         List<String> allowedMethods = new ArrayList<>();
         for (CompiledRoute candidate : routes) {
-            Matcher match = candidate.pathPattern().matcher(path);
-            if (match.matches()) {
+            Matcher match = matchPath(candidate, path);
+            if (match != null) {
                 if (candidate.route().method().equals(method)) {
                     exchange.setPathMatch(match);
                     return candidate.route();
@@ -67,6 +69,19 @@ public final class Router {
         }
         exchange.setHeader(HttpHeaderNames.ALLOW, String.join(", ", allowedMethods));
         throw new ProblemException(Problem.METHOD_NOT_ALLOWED, "the method must be one of " + allowedMethods);
+    }
+
+    private static @Nullable Matcher matchPath(CompiledRoute route, String path) {
+        if (!path.endsWith(route.suffix())) {
+            return null;
+        }
+        Matcher match = route.pathPattern().matcher(path);
+        if (!match.matches()) {
+            return null;
+        }
+        int separatorIndex =
+                route.hasRepository() ? path.indexOf("/-/", path.indexOf('/', match.start("repository")) + 1) : -1;
+        return separatorIndex >= 0 && separatorIndex < match.end("repository") ? null : match;
     }
 
     private static void reportProblem(Exchange exchange, Problem problem) {
@@ -99,6 +114,11 @@ public final class Router {
                 .replace("{repository}", REPOSITORY_REGEX)
                 .replace("{subject}", "(?<subject>(?s:.+))")
                 .replaceAll("\\{(\\w+)}", "(?<$1>[^/]+)");
-        return new CompiledRoute(route, Pattern.compile(regex));
+        String template = route.pathTemplate();
+        return new CompiledRoute(
+                route,
+                template.substring(template.lastIndexOf('}') + 1),
+                template.contains("{repository}"),
+                Pattern.compile(regex));
     }
 }

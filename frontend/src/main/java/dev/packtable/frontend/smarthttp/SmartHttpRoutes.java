@@ -24,13 +24,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
 /** The three endpoints under {@code /OWNER/NAME}, with or without {@code .git}. Thread-safe. */
 public final class SmartHttpRoutes {
     private static final String BASE_PATH = "/{repository}/";
-    private static final Pattern NAME_SUFFIX = Pattern.compile("(\\.git)?/?$");
 
     /** git reads the refusal of a push only after it has sent the whole pack. */
     private static final Duration MAX_SKIP_TIME = Duration.ofMinutes(2);
@@ -133,10 +131,14 @@ public final class SmartHttpRoutes {
 
     private GitCall createCall(Exchange exchange, GitService service) {
         Supplier<Grant> grantReader = () -> authenticator.authenticateRequest(exchange);
-        RepositoryName name = new RepositoryName(
-                NAME_SUFFIX.matcher(exchange.getPathParameter("repository")).replaceFirst(""));
+        RepositoryName name =
+                new RepositoryName(removeSuffix(removeSuffix(exchange.getPathParameter("repository"), "/"), ".git"));
         exchange.getRequest().getUsage().setRepository(name.value());
         return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);
+    }
+
+    private static String removeSuffix(String text, String suffix) {
+        return text.endsWith(suffix) ? text.substring(0, text.length() - suffix.length()) : text;
     }
 
     private GitSession openSession(Exchange exchange, GitCall call, InputStream input, String responseKind) {
