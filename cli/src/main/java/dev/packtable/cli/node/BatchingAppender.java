@@ -14,17 +14,21 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class BatchingAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
     static final int MAX_QUEUED_COUNT = 16_384;
+    private static final int BATCH_EVENT_COUNT = 512;
 
     /** A write of up to this size to a pipe is atomic, so processes that share one do not mix their lines. */
     private static final int MAX_WRITE_BYTES = 4_096;
 
     private final PrintStream output;
+    private final Runnable flushRequester;
     private final JsonLogEncoder encoder = new JsonLogEncoder();
     private final Queue<ILoggingEvent> events = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedCount = new AtomicInteger();
     private final AtomicInteger droppedCount = new AtomicInteger();
 
-    BatchingAppender(PrintStream output) {
+    /** {@code flushRequester} runs when a full batch is queued, and must not block. */
+    BatchingAppender(PrintStream output, Runnable flushRequester) {
+        this.flushRequester = flushRequester;
         this.output = output;
     }
 
@@ -36,7 +40,9 @@ final class BatchingAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
         }
         event.prepareForDeferredProcessing();
         events.add(event);
-        queuedCount.incrementAndGet();
+        if (queuedCount.incrementAndGet() == BATCH_EVENT_COUNT) {
+            flushRequester.run();
+        }
     }
 
     /** Writes the queued events, and returns how many were dropped since the last call. */

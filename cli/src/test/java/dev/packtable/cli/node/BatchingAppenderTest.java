@@ -9,13 +9,16 @@ import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class BatchingAppenderTest {
     @Test
     void keepsOrderAndContextAndDropsWhatExceedsTheQueue() {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        BatchingAppender appender = new BatchingAppender(new PrintStream(output, false, UTF_8));
+        AtomicInteger flushRequestCount = new AtomicInteger();
+        BatchingAppender appender =
+                new BatchingAppender(new PrintStream(output, false, UTF_8), flushRequestCount::incrementAndGet);
         LoggerContext context = new LoggerContext();
         context.setMDCAdapter(new LogbackMDCAdapter());
         appender.setContext(context);
@@ -29,6 +32,7 @@ final class BatchingAppenderTest {
         }
 
         assertThat(output.size()).isZero();
+        assertThat(flushRequestCount).hasValue(1);
         assertThat(appender.flush()).isEqualTo(3);
         List<String> lines = output.toString(UTF_8).lines().toList();
         assertThat(lines.size()).isEqualTo(BatchingAppender.MAX_QUEUED_COUNT);

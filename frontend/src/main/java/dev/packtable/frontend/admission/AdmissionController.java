@@ -38,6 +38,7 @@ public final class AdmissionController {
     private final RateLimits rateLimits;
     private final SlowClients slowClients;
     private final LoadShedder shedder;
+    private boolean isIdle;
 
     public AdmissionController(
             AdmissionLimits limits, MemoryPool memory, RateLimits rateLimits, MeterRegistry registry) {
@@ -86,6 +87,13 @@ public final class AdmissionController {
      */
     public void runControlLoop(int backlog) {
         cpuShares.decayCounters();
+        // Without clients, one more pass clears what the last ones left behind.
+        boolean wasIdle = isIdle;
+        isIdle = backlog == 0 && !shedder.isOverloaded();
+        if (wasIdle && isIdle) {
+            shedder.endInterval(backlog);
+            return;
+        }
         queues.forEach((workload, queue) -> {
             queue.listQueued().stream()
                     .filter(claim -> claim.getOwner().isCancelled())
@@ -93,7 +101,8 @@ public final class AdmissionController {
             getStalls(workload).suspendStalledClaims();
             slowClients.reclaimSlots(workload, queue);
         });
-        shedder.shedQueuedRequests(backlog);
+        shedder.endInterval(backlog);
+        shedder.shedQueuedRequests();
     }
 
     public MemoryPool.Reservation createQueryReservation() {

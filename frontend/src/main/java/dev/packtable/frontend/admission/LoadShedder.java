@@ -104,12 +104,16 @@ public final class LoadShedder {
         }
     }
 
-    /** Updates the overload state, and shortens the queues of the requests that a client repeats. */
-    void shedQueuedRequests(int backlog) {
+    /** Updates the overload state. */
+    void endInterval(int backlog) {
         detector.recordDelay(RequestScheduler.getQueueDelayNanos());
         if (arrivalCount.sum() >= COLD_ARRIVAL_COUNT) {
             detector.endInterval(backlog);
         }
+    }
+
+    /** Shortens the queues of the requests that a client repeats. */
+    void shedQueuedRequests() {
         for (Workload workload : SHORT_WORKLOADS) {
             if (detector.isOverloaded()) {
                 getQueue(workload).shedStandingQueues(Duration.ZERO, OVERLOAD_QUEUE_TIMEOUT);

@@ -2,6 +2,7 @@ package dev.packtable.frontend.request;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Each subject's and each pool's fraction of the CPU time that requests have used in about the last second. Thread-safe.
@@ -15,8 +16,15 @@ public final class CpuShares {
     /** Shares are of at least this total, so nobody has a large share of a front end that is nearly idle. */
     private static final long MIN_TOTAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A nearly idle front end visits its counters only after this much CPU time, or this many intervals. */
+    private static final long MIN_DECAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private static final int MAX_PENDING_INTERVAL_COUNT = 20;
+
     private final AtomicLongArray subjectNanos = new AtomicLongArray(COUNTER_COUNT);
     private final AtomicLongArray poolNanos = new AtomicLongArray(COUNTER_COUNT);
+    private final LongAdder addedNanos = new LongAdder();
+    private int pendingIntervalCount;
     private volatile long totalNanos = MIN_TOTAL_NANOS;
     private volatile int activeSubjectCount;
     private volatile boolean hasDominantSubject;
@@ -34,6 +42,7 @@ public final class CpuShares {
         void addCpuNanos(long nanos) {
             subjectNanos.addAndGet(subjectIndex, nanos);
             poolNanos.addAndGet(poolIndex, nanos);
+            addedNanos.add(nanos);
         }
 
         /** Returns the mean of the subject's and the pool's share, from 0 to 1. */
@@ -58,8 +67,17 @@ public final class CpuShares {
 
     /** Call it ten times a second, from one thread. */
     public void decayCounters() {
-        decay(poolNanos);
-        decay(subjectNanos);
+        pendingIntervalCount++;
+        if (addedNanos.sum() < MIN_DECAYED_NANOS
+                && pendingIntervalCount < MAX_PENDING_INTERVAL_COUNT
+                && !hasDominantSubject) {
+            return;
+        }
+        double factor = Math.pow(DECAY_FACTOR, pendingIntervalCount);
+        pendingIntervalCount = 0;
+        addedNanos.reset();
+        decay(poolNanos, factor);
+        decay(subjectNanos, factor);
         long sumNanos = 0;
         long maxNanos = 0;
         int activeCount = 0;
@@ -73,10 +91,10 @@ public final class CpuShares {
         hasDominantSubject = maxNanos > totalNanos / 2;
     }
 
-    private static void decay(AtomicLongArray counters) {
+    private static void decay(AtomicLongArray counters, double factor) {
         for (int i = 0; i < COUNTER_COUNT; i++) {
             if (counters.get(i) != 0) {
-                counters.updateAndGet(i, nanos -> (long) (nanos * DECAY_FACTOR));
+                counters.updateAndGet(i, nanos -> (long) (nanos * factor));
             }
         }
     }

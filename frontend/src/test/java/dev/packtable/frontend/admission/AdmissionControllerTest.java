@@ -50,7 +50,7 @@ final class AdmissionControllerTest {
             startStalledDownload(0);
             await().until(() -> queue.getQueuedCount() == 1);
 
-            admission.runControlLoop(0);
+            admission.runControlLoop(2);
             assertThat(queue.getQueuedCount()).isEqualTo(expectedQueuedCount);
         } finally {
             testEnd.complete(true);
