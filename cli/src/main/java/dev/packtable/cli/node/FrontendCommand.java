@@ -26,6 +26,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -70,7 +71,8 @@ public final class FrontendCommand implements Callable<Integer> {
         CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
         Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
                 .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);
-        Future<?> warmUp = CompletableFuture.runAsync(() -> runWarmUp(settings), runtime::startCpuTask);
+        Future<?> warmUp =
+                CompletableFuture.runAsync(() -> runWarmUp(settings, serverConfig, tables), runtime::startCpuTask);
         AccessLogWriter accessLog = new AccessLogWriter();
         FrontendServer server = FrontendServer.start(
                 serverConfig,
@@ -86,16 +88,21 @@ public final class FrontendCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void runWarmUp(FrontendSettings settings) {
+    private static void runWarmUp(FrontendSettings settings, FrontendConfig config, Tables tables) {
         if (settings.getWarmUpTime().isZero()) {
             return;
         }
+        long deadlineNanos = System.nanoTime() + settings.getWarmUpTime().toNanos();
+        AtomicBoolean isDone = new AtomicBoolean();
+        Thread.startVirtualThread(() -> WarmUp.readAbsentRows(tables, isDone::get));
         try {
-            LOG.info(
-                    "warmed up by {} rounds of requests",
-                    WarmUp.runRounds(settings.scratchDir(), settings.getWarmUpTime()));
+            int roundCount =
+                    WarmUp.runRounds(settings.scratchDir(), config.tls(), _ -> System.nanoTime() - deadlineNanos < 0);
+            LOG.info("warmed up by {} rounds of requests", roundCount);
         } catch (IOException | RuntimeException e) {
             LOG.warn("the warm-up failed, so the first requests will be slow", e);
+        } finally {
+            isDone.set(true);
         }
     }
 }

@@ -1,10 +1,14 @@
 package dev.packtable.cli.node;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.frontend.FrontendServer;
 import dev.packtable.frontend.FrontendServices;
 import dev.packtable.frontend.access.ForgeUrls;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.StoreCaches;
@@ -12,6 +16,7 @@ import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -22,34 +27,79 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads and compiles the code of common requests before real ones arrive. It serves them from a private front end on
- * loopback, with tables in memory, so the cluster and the metrics see nothing. See journal/launcher-and-start-up.md.
+ * loopback, with tables in memory, so the cluster sees only the reads of {@link #readAbsentRows}. See journal/compilation.md.
  */
 final class WarmUp {
-    /** Bounds the heap that the tables take, at about 20 kB per round. */
-    private static final int MAX_ROUND_COUNT = 1_500;
+    /** More than a pool takes before its first compaction and its first merge of refs. */
+    static final int ROUNDS_PER_POOL = 48;
 
-    private static final int ROUNDS_PER_COLD_ROUND = 16;
+    private static final int ROUNDS_PER_FORK = 24;
+    private static final int ROUNDS_PER_SHALLOW_CLONE = 8;
+    private static final int ROUNDS_PER_CLONE = 16;
+    private static final int ROUNDS_PER_COLD_START = 3;
+    private static final int MAX_POOL_COUNT = 64;
+
+    /** The tables take about 1 MiB per pool. */
+    private static final long HEAP_BYTES_PER_POOL = 8 << 20;
+
     private static final int CACHE_BYTES = 4 << 20;
+    private static final Duration READ_INTERVAL = Duration.ofMillis(40);
 
-    private WarmUp() {}
+    private final WarmUpClient client;
+    private final StoreCaches caches;
+    private final List<WarmUpHistory.Commit> commits;
+    private String repository = "";
 
-    /** Runs rounds of requests until {@code maxTime}, and returns their number. The second round is the first with a thin pack, and always runs. */
-    static int runRounds(Path scratchDirectory, Duration maxTime) throws IOException {
-        long startNanos = System.nanoTime();
+    private WarmUp(WarmUpClient client, StoreCaches caches) throws IOException {
+        this.client = client;
+        this.caches = caches;
+        commits = WarmUpHistory.createCommits(client, ROUNDS_PER_POOL);
+    }
+
+    /**
+     * Connects to the storage nodes and runs the table client, by reading rows that do not exist until {@code isDone}. It
+     * is paced, since a whole fleet may start at once.
+     */
+    static void readAbsentRows(Tables tables, BooleanSupplier isDone) {
+        Random random = new Random();
+        byte[] key = new byte[32];
+        while (!isDone.getAsBoolean()) {
+            random.nextBytes(key);
+            ByteString row = ByteString.copyFrom(key);
+            try {
+                tables.metadata().readCell(row, row);
+                tables.objectIndex().readRows(List.of(row));
+                tables.chunks().readRowsFromAny(List.of(row));
+            } catch (UnavailableException _) {
+                // The readiness check reports this.
+            }
+            LockSupport.parkNanos(READ_INTERVAL.toNanos());
+        }
+    }
+
+    /** Runs rounds of requests while {@code shouldContinue} holds for their number so far, and returns that number. */
+    static int runRounds(Path scratchDirectory, FrontendConfig.@Nullable Tls tls, IntPredicate shouldContinue)
+            throws IOException {
         String secret = UUID.randomUUID().toString();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable())
                 .withRoundTripCounting();
         StoreRuntime runtime = new SystemRuntime(registry);
         FrontendConfig config = new FrontendConfig(
-                new InetSocketAddress(InetAddress.ofLiteral(WarmUpClient.HOST), 0),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 secret,
                 secret,
-                null,
+                tls,
                 false,
                 null,
                 new ForgeUrls(null, null, null),
@@ -63,19 +113,60 @@ final class WarmUp {
                         tables, StoreOptions.createDefault(scratchDirectory), runtime, caches, ObjectHasher.SHA_1);
                 var server = FrontendServer.start(
                         config,
-                        new FrontendServices(
-                                store, caches::clear, tables.metadata(), registry, () -> true, List::of))) {
-            WarmUpClient client = new WarmUpClient(server.getHttpPort(), secret);
-            client.createRepositories();
+                        new FrontendServices(store, caches::clear, tables.metadata(), registry, () -> true, List::of));
+                var connection = new WarmUpConnection(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getHttpPort()), tls != null)) {
+            Grant grant = new Grant("warm-up", Permission.ADMIN, List.of("*"));
+            WarmUp warmUp = new WarmUp(
+                    new WarmUpClient(connection, new TokenSigner(secret).createToken(grant, Duration.ofDays(1))),
+                    caches);
+            int maxRoundCount =
+                    ROUNDS_PER_POOL * Math.clamp(runtime.getHeapBytes() / HEAP_BYTES_PER_POOL, 1, MAX_POOL_COUNT);
             int roundCount = 0;
-            do {
-                client.runRound();
-                if (++roundCount % ROUNDS_PER_COLD_ROUND == 0) {
-                    caches.clear();
-                }
-            } while (roundCount < 2
-                    || (roundCount < MAX_ROUND_COUNT && System.nanoTime() - startNanos < maxTime.toNanos()));
+            while (roundCount < maxRoundCount && shouldContinue.test(roundCount)) {
+                warmUp.runRound(roundCount++);
+            }
             return roundCount;
+        }
+    }
+
+    /** Sends a push, two polls and two fetches, and in some rounds creates a repository or clones one. */
+    private void runRound(int round) throws IOException {
+        String root = "warm-up/pool" + round / ROUNDS_PER_POOL;
+        int index = round % ROUNDS_PER_POOL + 1;
+        if (index == 1) {
+            repository = root;
+            client.callApi("", Map.of("name", root));
+            pushCommit(commits.getFirst());
+        }
+        if (round % ROUNDS_PER_FORK == 0) {
+            client.callApi("", Map.of("name", "warm-up/fork" + round, "fork_of", repository));
+            repository = "warm-up/fork" + round;
+        }
+        WarmUpHistory.Commit commit = commits.get(index);
+        clearCachesIf(round % ROUNDS_PER_COLD_START == 0);
+        pushCommit(commit);
+        clearCachesIf(round % ROUNDS_PER_COLD_START == 1);
+        client.listRefs(repository);
+        client.listRefs(root);
+        client.fetchPack(repository, commit.id(), "have " + commit.parentId());
+        String olderId = commits.get(Math.max(0, index - 2 - round % 4)).id();
+        client.fetchPack(repository, commit.id(), "have " + olderId, "done");
+        if (round % ROUNDS_PER_SHALLOW_CLONE == 0) {
+            client.fetchPack(repository, commit.id(), "deepen 1", "done");
+        }
+        if (round % ROUNDS_PER_CLONE == 0) {
+            client.fetchPack(repository, commit.id(), "done");
+        }
+    }
+
+    private void pushCommit(WarmUpHistory.Commit commit) throws IOException {
+        client.pushPack(repository, commit.parentId(), commit.id(), commit.pack());
+    }
+
+    private void clearCachesIf(boolean isDue) {
+        if (isDue) {
+            caches.clear();
         }
     }
 }
