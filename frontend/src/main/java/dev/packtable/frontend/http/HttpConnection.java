@@ -7,15 +7,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +29,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     /** Longer than the 60 s for which common load balancers reuse an idle connection. */
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(75);
-
-    private static final int MAX_EVENT_LOOP_BODY_BYTES = 2 << 10;
 
     private final Channel channel;
     private final Router router;
@@ -174,27 +168,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         isHandlerRunning = true;
         Exchange exchange = new Exchange(this, request);
         requestBody = exchange.getRequestBody();
-        // A loop with pending tasks is busy, and carriers that are awake anyway can relieve it.
-        if (isSmallGitRead(request)
-                && channel.eventLoop() instanceof SingleThreadEventExecutor loop
-                && loop.pendingTasks() == 0) {
-            exchange.getRequest().startOnEventLoop(loop);
-        }
         exchange.getRequest().startThread(acceptDelayNanos, () -> router.serve(exchange));
         acceptDelayNanos = 0;
-    }
-
-    /** Such a request only checks a token and parses a few lines before it reads its repository. */
-    private static boolean isSmallGitRead(HttpRequest request) {
-        String uri = request.uri();
-        if (uri.startsWith("/api/") || request.decoderResult().isFailure()) {
-            return false;
-        }
-        return request.method().equals(HttpMethod.GET)
-                ? uri.contains("/info/refs?service=git-")
-                : uri.endsWith("/git-upload-pack")
-                        && !request.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
-                        && HttpUtil.getContentLength(request, Long.MAX_VALUE) <= MAX_EVENT_LOOP_BODY_BYTES;
     }
 
     private void closeIfIdle(long timeoutNanos) {

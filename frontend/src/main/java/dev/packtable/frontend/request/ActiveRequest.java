@@ -7,7 +7,6 @@ import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -61,7 +60,6 @@ public final class ActiveRequest {
      */
     public static void recordRepository(Repository repository) {
         if (CURRENT.isBound()) {
-            CURRENT.get().executor.leaveEventLoop();
             CURRENT.get().repositoryListener.accept(repository);
         }
     }
@@ -76,14 +74,6 @@ public final class ActiveRequest {
         if (current != null) {
             current.setCommitWaitListener(listener);
         }
-    }
-
-    /**
-     * Makes {@code eventLoop} run the main thread until that first waits, or has read its repository, which spares two thread
-     * switches. The request must compute little until then. Call it before {@link #startThread}.
-     */
-    public void startOnEventLoop(Executor eventLoop) {
-        executor.setEventLoop(eventLoop);
     }
 
     /** Runs {@code handler} on the request's main thread. The transport has already delayed it by {@code priorDelayNanos}. */

@@ -38,9 +38,6 @@ final class RequestExecutor implements RequestThreads {
 
     private volatile @Nullable CpuMeter mainCarrierMeter;
 
-    /** Runs the main thread up to its first wait, instead of a carrier. It is null from then on. */
-    private volatile @Nullable Executor eventLoop;
-
     RequestExecutor(ActiveRequest request, RequestUsage usage) {
         this.request = request;
         this.usage = usage;
@@ -87,19 +84,6 @@ final class RequestExecutor implements RequestThreads {
         RequestScheduler.startVirtualThread(scheduler, task);
     }
 
-    /** Must be called before the main thread starts. */
-    void setEventLoop(Executor eventLoop) {
-        this.eventLoop = eventLoop;
-    }
-
-    /** Moves the main thread, which must be the caller, to a carrier if it still runs on the event loop. */
-    @SuppressWarnings("ThreadPriorityCheck") // a virtual thread that yields is submitted to its scheduler again
-    void leaveEventLoop() {
-        if (eventLoop != null) {
-            Thread.yield();
-        }
-    }
-
     /** Charges the CPU time of the main thread's current run. Only that thread may call it. */
     void chargeMainThread() {
         CpuMeter meter = mainCarrierMeter;
@@ -108,38 +92,24 @@ final class RequestExecutor implements RequestThreads {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private void scheduleContinuation(Runnable continuation) {
         if (mainContinuation == null) {
             mainContinuation = continuation;
-            Executor loop = eventLoop;
-            if (loop != null) {
-                loop.execute(() -> runOnEventLoop(continuation));
-                return;
-            }
         }
-        eventLoop = null;
         long nowNanos = System.nanoTime();
         long ageNanos = nowNanos - request.getArrivalNanos();
         RequestScheduler.submit(
                 () -> {
-                    runContinuation(continuation, CARRIER_METER.get());
+                    CpuMeter meter = CARRIER_METER.get();
+                    if (continuation == mainContinuation) {
+                        mainCarrierMeter = meter;
+                    }
+                    continuation.run();
+                    meter.chargeTo(usage);
                     usage.yieldIfDominant();
                 },
                 nowNanos,
                 computeDeadlineNanos(nowNanos, ageNanos, usage.getCpuNanos(), usage.getCpuShare()));
-    }
-
-    private void runOnEventLoop(Runnable continuation) {
-        runContinuation(continuation, new CpuMeter());
-        eventLoop = null;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private void runContinuation(Runnable continuation, CpuMeter meter) {
-        if (continuation == mainContinuation) {
-            mainCarrierMeter = meter;
-        }
-        continuation.run();
-        meter.chargeTo(usage);
     }
 }

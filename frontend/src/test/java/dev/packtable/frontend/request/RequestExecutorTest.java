@@ -64,35 +64,6 @@ final class RequestExecutorTest {
     }
 
     @Test
-    void eventLoopRunsTheMainThreadOnlyUntilItLeaves() {
-        List<Runnable> loopTasks = new CopyOnWriteArrayList<>();
-        AtomicBoolean hasStarted = new AtomicBoolean();
-        CompletableFuture<Void> loopReturn = new CompletableFuture<>();
-        CompletableFuture<Void> end = new CompletableFuture<>();
-        request.startOnEventLoop(loopTasks::add);
-        request.startThread(0, () -> {
-            hasStarted.set(true);
-            request.getExecutor().leaveEventLoop();
-            while (!loopReturn.isDone()) {
-                Thread.onSpinWait();
-            }
-            end.complete(null);
-        });
-        assertThat(hasStarted).isFalse();
-
-        try {
-            assertThat(CompletableFuture.runAsync(loopTasks.getFirst(), Thread.ofPlatform()::start))
-                    .succeedsWithin(TIMEOUT);
-            assertThat(hasStarted).isTrue();
-        } finally {
-            loopReturn.complete(null);
-        }
-
-        assertThat(end).succeedsWithin(TIMEOUT);
-        assertThat(loopTasks).hasSize(1);
-    }
-
-    @Test
     void runsQueuedTasksByDeadline() {
         int carrierCount = Runtime.getRuntime().availableProcessors();
         List<CompletableFuture<Void>> releases = new ArrayList<>();
