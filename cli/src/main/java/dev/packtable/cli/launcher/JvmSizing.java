@@ -36,6 +36,10 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
     /** Thread pools are sized from the processor count, so each node of a large cluster is told of only a few. */
     private static final int MAX_CORE_OVERSUBSCRIPTION = 16;
 
+    /** As in bin/packtable: see journal/compilation.md. */
+    private static final List<String> INLINING_OPTIONS =
+            List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
     /** The resources of one process. {@code expectedHeapBytes} is its share, which it may exceed up to the limit. */
     record Jvm(long expectedHeapBytes, long maxHeapBytes, long memoryBytes, int processorCount) {
         List<String> listOptions() {
@@ -45,6 +49,7 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
                     "-XX:ActiveProcessorCount=" + processorCount,
                     "-XX:+ExitOnOutOfMemoryError",
                     "-XX:-UsePerfData"));
+            options.addAll(INLINING_OPTIONS);
             if (maxHeapBytes >= MIN_G1_HEAP_BYTES && processorCount > 2) {
                 // From a smaller heap, G1 marks concurrently all the time instead of growing it.
                 options.add("-Xms" + Math.max(MIN_G1_HEAP_BYTES, expectedHeapBytes / 2) / MIB + "m");
@@ -53,6 +58,9 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
                 // With the default of 10%, evacuation failures cause full GCs: see journal/full-gc-pauses.md.
                 options.add("-XX:G1ReservePercent=25");
                 options.add("-XX:+ExplicitGCInvokesConcurrent");
+                if (Machine.hasTransparentHugePages()) {
+                    options.add("-XX:+UseTransparentHugePages");
+                }
             } else {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",

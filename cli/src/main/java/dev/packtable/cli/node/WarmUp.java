@@ -53,7 +53,7 @@ final class WarmUp {
     private static final long HEAP_BYTES_PER_POOL = 8 << 20;
 
     private static final int CACHE_BYTES = 4 << 20;
-    private static final Duration READ_INTERVAL = Duration.ofMillis(40);
+    private static final Duration READ_INTERVAL = Duration.ofMillis(100);
 
     private final WarmUpClient client;
     private final StoreCaches caches;
