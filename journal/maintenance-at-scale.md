@@ -61,6 +61,21 @@ at 800,000. The polls at a million probably miss the storage node's caches. Neit
 | Verify | Stopped after about 2 minutes, at about 2,000 requests a second. It reads each fork's ref log separately. |
 | `cursor=now` with a million unpublished forks | 5 s and 113,000 requests, with `has_more` |
 
+Separate repositories with one push each, on one storage node and two front ends of that machine, reached 814,883 in the 8 minutes of one
+run. Two million were not run. The live heap grew by about 160 MB, at 100,000 as at 500,000, and no poll of another repository took over 362 ms.
+
+| Repositories | 100,000 to 200,000 | 400,000 to 500,000 | 700,000 to 800,000 |
+| --- | --- | --- | --- |
+| Create and push: CPU in ms, front ends and storage | 1.16, 0.77 | 1.21, 0.89 | 1.24, 0.99 |
+| kB written | 12.0 | 11.4 | 17.7 |
+
+The CPU time grew 1.16 times. The bytes varied from 8.2 to 17.7 kB between steps, so that goal is not shown.
+
+## Tests
+
+The simulation passed 2,200 seeds, and the short chaos run one. Unit tests caught three planted bugs: an expiry without its fence, a
+search for references without its later rounds, and a deletion that keeps its ID's reservation.
+
 ## What went wrong
 
 - Ending a scan of members at a short page saved a read, but would miss a fork that is created before its parent's repair.
