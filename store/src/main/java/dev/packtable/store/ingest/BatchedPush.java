@@ -43,9 +43,13 @@ final class BatchedPush {
     final List<NumberedObject> objects;
     final CompletableFuture<Result> result = new CompletableFuture<>();
 
+    /** Completes with the batch that this push must start, or with an empty list together with {@link #result}. */
+    final CompletableFuture<List<BatchedPush>> turn = new CompletableFuture<>();
+
     /** {@code write} has all that the push publishes, except its segment. */
     BatchedPush(ObjectLoader loader, PoolWrite write, Optional<NewObjects> newObjects) {
         this.loader = loader;
+        var _ = result.whenComplete((_, _) -> turn.complete(List.of()));
         this.write = write.toBatchedWrite(newObjects.isPresent());
         writeBytes = Stream.concat(this.write.mutations().stream(), this.write.conflictMutations().stream())
                 .mapToInt(Mutation::getSizeBytes)

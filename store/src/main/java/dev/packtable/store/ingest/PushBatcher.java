@@ -61,7 +61,7 @@ final class PushBatcher {
         try {
             return Optional.of(writer.get());
         } finally {
-            startBatch(finishWriter(pool));
+            assignBatch(finishWriter(pool));
         }
     }
 
@@ -74,17 +74,18 @@ final class PushBatcher {
             queue.waiting.add(push);
             batch = hasCapacity(queue) ? takeBatch(queue, push) : List.of();
         }
-        startBatch(batch);
+        assignBatch(batch);
 
         if (push.entries.getPayloadBytes() <= MAX_UNRESERVED_BYTES) {
             RequestContext.startCommitWait();
         }
-
         RequestContext.callAsRoundTrip(() -> {
-            if (!Tasks.join(runtime, push.result, MAX_QUEUE_TIME)) {
-                startBatch(takeBatchIfWaiting(pool, push));
-                Tasks.join(runtime, push.result);
+            if (!Tasks.join(runtime, push.turn, MAX_QUEUE_TIME)) {
+                assignBatch(takeBatchIfWaiting(pool, push));
+                Tasks.join(runtime, push.turn);
             }
+            startBatch(pool, push.turn.resultNow());
+            Tasks.join(runtime, push.result);
             return true;
         });
         BatchedPush.Result result = Tasks.getResult(runtime, push.result);
@@ -94,13 +95,19 @@ final class PushBatcher {
         return result.outcome();
     }
 
-    /** The task belongs to no request, so no client's disconnection cancels it. */
-    private void startBatch(List<BatchedPush> firstBatch) {
-        if (!firstBatch.isEmpty()) {
+    /** The oldest push starts its batch, so that the batch has that request's priority, and not that of the previous writer. */
+    private static void assignBatch(List<BatchedPush> batch) {
+        if (!batch.isEmpty()) {
+            batch.getFirst().turn.complete(batch);
+        }
+    }
+
+    /** The task does not inherit the request's context, so no client's disconnection cancels it. */
+    private void startBatch(PoolId pool, List<BatchedPush> batch) {
+        if (!batch.isEmpty()) {
             runtime.startIoTask(() -> {
-                PoolId pool = firstBatch.getFirst().loader.getPoolId();
-                new PushBatch(services, firstBatch).run();
-                startBatch(finishWriter(pool));
+                new PushBatch(services, batch).run();
+                assignBatch(finishWriter(pool));
             });
         }
     }
