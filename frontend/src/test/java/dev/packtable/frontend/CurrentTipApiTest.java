@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ final class CurrentTipApiTest extends FrontendTestBase {
 
     @BeforeEach
     void pushBase() throws Exception {
-        frontend.admission = AdmissionLimits.createFor(8L << 30, 32);
+        frontend.admission = new AdmissionLimits(2_048, 256, 1_024, 1_024, 16_384, /* maxRequestBytes= */ 4 << 20);
         baseId = startWithOneCommit();
     }
 
@@ -89,6 +90,23 @@ final class CurrentTipApiTest extends FrontendTestBase {
                 .extracting(TestFrontend.Response::getStatus)
                 .containsExactly(201, 201, 400, 201, 400, 201);
         assertThat(assertLogMatches(responses)).hasSize(4);
+    }
+
+    /** The last call creates trees, on the leader's memory account, until that is exhausted. */
+    @Test
+    void followerThatExceedsTheMemoryLimitDoesNotFailItsLeader() throws Exception {
+        String changes = IntStream.range(0, 1_000)
+                .mapToObj(i -> "{'path':'%d%s','content_base64':''}".formatted(i, "/d".repeat(200)))
+                .collect(Collectors.joining(","));
+
+        List<TestFrontend.Response> responses = sendQueued(List.of(
+                createCommit(frontend, "first", "a"),
+                createCommit(frontend, "leader", "b"),
+                () -> frontend.callApi(
+                        "POST", APP + "/-/commits", "{%s,'changes':[%s]}".formatted(COMMON_FIELDS, changes))));
+
+        assertThat(responses).extracting(TestFrontend.Response::getStatus).containsExactly(201, 201, 413);
+        assertThat(assertLogMatches(responses)).hasSize(2);
     }
 
     @Test

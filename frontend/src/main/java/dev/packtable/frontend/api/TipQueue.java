@@ -130,7 +130,10 @@ final class TipQueue {
         }
     }
 
-    /** A chain that is refused is halved, until the leader's own answer is known. */
+    /**
+     * A chain that is refused is halved, until the leader's own answer is known. That needs a chain without candidates, since one
+     * that fails to join leaves its objects on the leader's memory account.
+     */
     private CommitChain.Link leadChains(Key key, Waiter leader) throws IOException, MergeConflictException {
         // A callback must be able to read the old ID of each update, so that has to be published.
         int maxLength = authorizer.hasCallback() || !metadata.isEnabled(ClusterVersion.V4) ? 1 : MAX_CHAIN_LENGTH;
@@ -142,14 +145,14 @@ final class TipQueue {
                 try (var _ = RequestMemory.openScope()) {
                     CommitChain chain = new CommitChain(access, leader.call);
                     List<Waiter> followers = appendFollowers(chain, candidates);
-                    RefResult result = pushChain(key, chain, followers);
+                    RefResult result = pushChain(key, chain, followers, candidates.isEmpty());
                     if (result.equals(RefResult.OUTDATED)) {
                         hasLostRace = true;
-                    } else if (result instanceof RefResult.Updated || followers.isEmpty()) {
+                    } else if (result instanceof RefResult.Updated || candidates.isEmpty()) {
                         chain.requireUpdated(result);
                         return chain.getLinks().getFirst();
                     } else {
-                        maxLength = (1 + followers.size()) / 2;
+                        maxLength = Math.max(1, (1 + followers.size()) / 2);
                     }
                 }
                 releaseClaims(key);
@@ -174,7 +177,8 @@ final class TipQueue {
     }
 
     /** Completes {@code followers} unless {@code chain} was certainly not published. */
-    private RefResult pushChain(Key key, CommitChain chain, List<Waiter> followers) throws IOException {
+    private RefResult pushChain(Key key, CommitChain chain, List<Waiter> followers, boolean isLeaderAlone)
+            throws IOException {
         RefResult result;
         try {
             result = chain.push(authorizer);
@@ -184,7 +188,7 @@ final class TipQueue {
                 followers.forEach(follower -> follower.turn.completeExceptionally(e));
                 throw e;
             }
-            if (followers.isEmpty()) {
+            if (isLeaderAlone) {
                 throw e;
             }
             return new RefResult.Rejected(e.toString());
