@@ -26,9 +26,13 @@ public final class RequestCancellation {
         return RequestTask.isBound() && RequestTask.getCurrent().context.hasCommitted;
     }
 
+    public static boolean isCancelled() {
+        return RequestTask.isBound()
+                && RequestTask.getCurrent().context.isCancelled.getAsBoolean();
+    }
+
     static void throwIfCancelled() {
-        if (RequestTask.isBound()
-                && RequestTask.getCurrent().context.isCancelled.getAsBoolean()) {
+        if (isCancelled()) {
             throw new UnavailableException("the request was cancelled");
         }
     }

@@ -1,5 +1,6 @@
 package dev.packtable.store.support;
 
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestContext;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -82,7 +83,7 @@ public final class SharedReads {
             outcome = Optional.of(() -> value);
             return value;
         } catch (UnavailableException e) {
-            if (!Thread.currentThread().isInterrupted()) {
+            if (!Thread.currentThread().isInterrupted() && !RequestCancellation.isCancelled()) {
                 outcome = Optional.of(() -> {
                     throw e;
                 });

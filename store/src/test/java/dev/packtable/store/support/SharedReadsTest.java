@@ -1,7 +1,12 @@
 package dev.packtable.store.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
@@ -107,6 +112,29 @@ final class SharedReadsTest {
         startedReads.take().complete(3);
 
         assertThat(interrupted).failsWithin(TIMEOUT);
+        assertThat(other).succeedsWithin(TIMEOUT).isEqualTo(3);
+    }
+
+    /** A client's disconnection cancels its request without an interrupt. */
+    @Test
+    void cancellationOfOneCallerDoesNotFailAnother() throws InterruptedException {
+        var _ = startCaller("a");
+        RequestContext request =
+                new RequestContext(new MemoryPool(MemoryLayout.forHeap(0), _ -> {}), 0, Runnable::run, () -> true);
+        CompletableFuture<Void> cancelled = CompletableFuture.runAsync(
+                () -> request.runRequest(() -> reads.read(new TestKey("a"), () -> {
+                    RequestCancellation.checkCancelled();
+                    return 2;
+                })),
+                Thread::startVirtualThread);
+        waits.acquire();
+        CompletableFuture<Integer> other = startCaller("a");
+
+        startedReads.take().complete(1);
+        assertThat(cancelled).failsWithin(TIMEOUT);
+        await().atMost(TIMEOUT).until(() -> other.isDone() || !startedReads.isEmpty());
+        startedReads.forEach(read -> read.complete(3));
+
         assertThat(other).succeedsWithin(TIMEOUT).isEqualTo(3);
     }
 
