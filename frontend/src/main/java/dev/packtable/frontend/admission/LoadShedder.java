@@ -33,6 +33,9 @@ public final class LoadShedder {
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
     private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
+    /** git reports a closed connection without a reason. Fewer can all get their handshakes, and then a 503. */
+    static final int MIN_SHED_CONNECTION_COUNT = 64;
+
     /** A command with no share of the CPU time is refused at this multiple of the target delay. */
     private static final int MAX_DELAY_MULTIPLE = 5;
 
@@ -60,11 +63,13 @@ public final class LoadShedder {
         return detector.isOverloaded();
     }
 
-    /** Returns whether to serve a new connection that has waited {@code delayNanos} for its event loop. */
-    public boolean admitConnection(long delayNanos) {
+    /** Returns whether to serve a new connection that has waited {@code delayNanos}, with {@code queuedCount} others behind it. */
+    public boolean admitConnection(long delayNanos, int queuedCount) {
         arrivalCount.increment();
         detector.recordDelay(delayNanos);
-        boolean isAdmitted = delayNanos < MAX_ACCEPT_DELAY_NANOS || !detector.isOverloaded();
+        boolean isAdmitted = delayNanos < MAX_ACCEPT_DELAY_NANOS
+                || queuedCount < MIN_SHED_CONNECTION_COUNT
+                || !detector.isOverloaded();
         if (!isAdmitted) {
             connectionRefusals.increment();
         }

@@ -20,8 +20,8 @@ final class OverloadDetector {
     static final int MIN_LATE_INTERVAL_COUNT = 6;
     static final int RECOVERY_INTERVAL_COUNT = 20;
 
-    /** Refusing helps nobody if a few requests are slow, as on a machine that is busy with something else. */
-    static final int MIN_BACKLOG_GROWTH = 64;
+    /** A script with a fixed number of clients can pile them all up on the front end that is slow, as beside an import. */
+    static final int MIN_BACKLOG_GROWTH = 192;
 
     /** Bounds the history, so that an overload that starts beside a closed loop is found within seconds. */
     private static final int MAX_LATE_INTERVAL_COUNT = 80;

@@ -21,6 +21,7 @@ final class ConnectionQueue {
     private final Executor nextIteration;
     private final LinkedHashMap<InetAddress, Queue<BooleanSupplier>> startersByAddress = new LinkedHashMap<>();
     private boolean isScheduled;
+    private int queuedCount;
 
     /** {@code nextIteration} runs a task after the loop has served its sockets again. */
     ConnectionQueue(Executor nextIteration) {
@@ -32,9 +33,14 @@ final class ConnectionQueue {
         startersByAddress
                 .computeIfAbsent(clientAddress, _ -> new ArrayDeque<>())
                 .add(starter);
+        queuedCount++;
         if (!isScheduled) {
             startConnections(1);
         }
+    }
+
+    int getQueuedCount() {
+        return queuedCount;
     }
 
     private void startConnections(int maxCount) {
@@ -42,6 +48,7 @@ final class ConnectionQueue {
         while (startedCount < maxCount && !startersByAddress.isEmpty()) {
             Map.Entry<InetAddress, Queue<BooleanSupplier>> next = requireNonNull(startersByAddress.pollFirstEntry());
             BooleanSupplier starter = next.getValue().remove();
+            queuedCount--;
             if (!next.getValue().isEmpty()) {
                 startersByAddress.put(next.getKey(), next.getValue());
             }

@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A listening socket and its connections. Thread-safe. */
@@ -45,19 +44,25 @@ public final class HttpServer implements AutoCloseable {
             int maxConnections,
             Duration clientTimeout) {}
 
+    /** Decides before the TLS handshake whether to serve a new connection. */
+    @FunctionalInterface
+    public interface ConnectionFilter {
+        /** The connection has waited {@code delayNanos} for its event loop, for which {@code queuedCount} others still wait. */
+        boolean admitConnection(long delayNanos, int queuedCount);
+    }
+
     private final Options options;
     private final Router router;
     private final Semaphore connectionPermits;
-    private final LongPredicate admitsConnection;
+    private final ConnectionFilter connectionFilter;
     private final EventLoopGroup acceptor;
     private final EventLoopGroup eventLoops;
     private final Map<EventExecutor, ConnectionQueue> connectionQueues = new HashMap<>();
     private final Channel listener;
     private volatile boolean isKeepAliveEnabled = true;
 
-    /** {@code admitsConnection} gets the nanoseconds for which a new connection has waited for its event loop. */
-    public HttpServer(Options options, Router router, LongPredicate admitsConnection) throws IOException {
-        this.admitsConnection = admitsConnection;
+    public HttpServer(Options options, Router router, ConnectionFilter connectionFilter) throws IOException {
+        this.connectionFilter = connectionFilter;
         this.options = options;
         this.router = router;
         connectionPermits = new Semaphore(options.maxConnections());
@@ -131,13 +136,13 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         channel.closeFuture().addListener(_ -> connectionPermits.release());
-        requireNonNull(connectionQueues.get(channel.eventLoop()))
-                .addConnection(client.getAddress(), () -> tryStartConnection(channel));
+        ConnectionQueue queue = requireNonNull(connectionQueues.get(channel.eventLoop()));
+        queue.addConnection(client.getAddress(), () -> tryStartConnection(channel, queue.getQueuedCount()));
     }
 
-    private boolean tryStartConnection(Channel channel) {
+    private boolean tryStartConnection(Channel channel, int queuedCount) {
         long acceptDelayNanos = System.nanoTime() - channel.attr(ACCEPT_NANOS).get();
-        if (!channel.isOpen() || !admitsConnection.test(acceptDelayNanos)) {
+        if (!channel.isOpen() || !connectionFilter.admitConnection(acceptDelayNanos, queuedCount)) {
             channel.close();
             return false;
         }

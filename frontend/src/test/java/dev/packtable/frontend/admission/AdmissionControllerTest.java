@@ -62,7 +62,8 @@ final class AdmissionControllerTest {
         long lateNanos = TimeUnit.SECONDS.toNanos(1);
         growBacklog(1, lateNanos);
         assertThat(admitCommand(lateNanos)).as("a command to a cold front end").succeedsWithin(TIMEOUT);
-        assertThat(admission.getShedder().admitConnection(lateNanos)).isTrue();
+        assertThat(admission.getShedder().admitConnection(lateNanos, LoadShedder.MIN_SHED_CONNECTION_COUNT))
+                .isTrue();
 
         growBacklog(LoadShedder.COLD_ARRIVAL_COUNT, lateNanos);
 
@@ -74,8 +75,13 @@ final class AdmissionControllerTest {
         assertThat(admitCommand(-TIMEOUT.toNanos()))
                 .as("a command that was not queued")
                 .succeedsWithin(TIMEOUT);
-        assertThat(admission.getShedder().admitConnection(lateNanos)).isFalse();
-        assertThat(admission.getShedder().admitConnection(0)).isTrue();
+        assertThat(admission.getShedder().admitConnection(lateNanos, LoadShedder.MIN_SHED_CONNECTION_COUNT))
+                .isFalse();
+        assertThat(admission.getShedder().admitConnection(0, LoadShedder.MIN_SHED_CONNECTION_COUNT))
+                .isTrue();
+        assertThat(admission.getShedder().admitConnection(lateNanos, 1))
+                .as("a late connection in a short queue")
+                .isTrue();
         assertThat(IntStream.range(0, 32)
                         .filter(_ -> admitCommand(lateNanos)
                                 .handle((_, failure) -> failure == null)
@@ -118,7 +124,7 @@ final class AdmissionControllerTest {
     private void growBacklog(int connectionsPerInterval, long delayNanos) {
         for (int i = 1; i <= OverloadDetector.MIN_LATE_INTERVAL_COUNT; i++) {
             for (int count = 0; count < connectionsPerInterval; count++) {
-                admission.getShedder().admitConnection(delayNanos);
+                admission.getShedder().admitConnection(delayNanos, LoadShedder.MIN_SHED_CONNECTION_COUNT);
             }
             admission.runControlLoop(100 * i);
         }

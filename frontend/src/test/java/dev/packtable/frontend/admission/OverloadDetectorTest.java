@@ -23,6 +23,7 @@ final class OverloadDetectorTest {
         "clients in a closed loop, 0:0 90:256 190:256 290:256 390:256 400:256 400:256, false",
         "closed loop that moves between front ends, 90:200 300:256 500:400 600:300 500:250 600:330 700:420 800:500, false",
         "closed loop that starts slowly, 70:100 140:200 210:300 280:400 350:500 420:512 490:512 560:512 630:512, false",
+        "script beside a slow front end, 70:10 200:20 400:40 600:60 800:80 900:100 1000:128 1200:160, false",
         "short excess, 70:120 140:220 210:320 280:420 350:520 420:620 490:560 460:500 400:420, false",
         "gaps between the starts, 70:120 0:220 210:320 0:420 0:520 420:620 0:720 560:820, true",
         "pause of the process, 0:20 0:20 0:20 900:900 850:800 750:700 650:600, false",
