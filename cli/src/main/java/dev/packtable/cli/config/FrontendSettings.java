@@ -46,7 +46,7 @@ public record FrontendSettings(
     /** The system property by which the local launcher gives each front end its share of the machine. */
     public static final String MEMORY_SHARE_PROPERTY = "packtable.memoryShareBytes";
 
-    private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(30);
+    private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(45);
     private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
     public record Tls(ReadableFile certificateFile, ReadableFile privateKeyFile) {}

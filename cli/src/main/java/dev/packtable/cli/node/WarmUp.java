@@ -14,6 +14,7 @@ import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.table.UnavailableException;
@@ -22,6 +23,7 @@ import dev.packtable.table.memory.InMemoryMetadataTable;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -47,7 +49,10 @@ final class WarmUp {
     private static final int ROUNDS_PER_SHALLOW_CLONE = 8;
     private static final int ROUNDS_PER_CLONE = 16;
     private static final int ROUNDS_PER_COLD_START = 3;
-    private static final int MAX_POOL_COUNT = 64;
+    private static final int MAX_POOLS_PER_CLIENT = 24;
+
+    /** One client would leave a core idle while it waits for threads to wake, and would never contend for a lock. */
+    static final List<String> CLIENT_NAMES = List.of("first", "second");
 
     /** The tables take about 1 MiB per pool. */
     private static final long HEAP_BYTES_PER_POOL = 8 << 20;
@@ -56,14 +61,16 @@ final class WarmUp {
     private static final Duration READ_INTERVAL = Duration.ofMillis(100);
 
     private final WarmUpClient client;
+    private final String owner;
     private final StoreCaches caches;
     private final List<WarmUpHistory.Commit> commits;
     private String repository = "";
 
-    private WarmUp(WarmUpClient client, StoreCaches caches) throws IOException {
+    private WarmUp(WarmUpClient client, String owner, StoreCaches caches, List<WarmUpHistory.Commit> commits) {
         this.client = client;
+        this.owner = owner;
         this.caches = caches;
-        commits = WarmUpHistory.createCommits(client, ROUNDS_PER_POOL);
+        this.commits = commits;
     }
 
     /**
@@ -87,7 +94,7 @@ final class WarmUp {
         }
     }
 
-    /** Runs rounds of requests while {@code shouldContinue} holds for their number so far, and returns that number. */
+    /** Runs rounds of requests on each client while {@code shouldContinue} holds for its count, and returns their total. */
     static int runRounds(Path scratchDirectory, FrontendConfig.@Nullable Tls tls, IntPredicate shouldContinue)
             throws IOException {
         String secret = UUID.randomUUID().toString();
@@ -113,26 +120,39 @@ final class WarmUp {
                         tables, StoreOptions.createDefault(scratchDirectory), runtime, caches, ObjectHasher.SHA_1);
                 var server = FrontendServer.start(
                         config,
-                        new FrontendServices(store, caches::clear, tables.metadata(), registry, () -> true, List::of));
-                var connection = new WarmUpConnection(
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getHttpPort()), tls != null)) {
-            Grant grant = new Grant("warm-up", Permission.ADMIN, List.of("*"));
-            WarmUp warmUp = new WarmUp(
-                    new WarmUpClient(connection, new TokenSigner(secret).createToken(grant, Duration.ofDays(1))),
-                    caches);
-            int maxRoundCount =
-                    ROUNDS_PER_POOL * Math.clamp(runtime.getHeapBytes() / HEAP_BYTES_PER_POOL, 1, MAX_POOL_COUNT);
-            int roundCount = 0;
-            while (roundCount < maxRoundCount && shouldContinue.test(roundCount)) {
-                warmUp.runRound(roundCount++);
+                        new FrontendServices(
+                                store, caches::clear, tables.metadata(), registry, () -> true, List::of))) {
+            var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getHttpPort());
+            String token = new TokenSigner(secret)
+                    .createToken(new Grant("warm-up", Permission.ADMIN, List.of("*")), Duration.ofDays(1));
+            List<WarmUpHistory.Commit> commits;
+            try (var connection = new WarmUpConnection(address, tls != null)) {
+                commits = WarmUpHistory.createCommits(new WarmUpClient(connection, token), ROUNDS_PER_POOL);
             }
-            return roundCount;
+            int maxRoundCount = ROUNDS_PER_POOL
+                    * Math.clamp(
+                            runtime.getHeapBytes() / HEAP_BYTES_PER_POOL / CLIENT_NAMES.size(),
+                            2,
+                            MAX_POOLS_PER_CLIENT);
+            List<Integer> roundCounts = Parallel.map(runtime, CLIENT_NAMES, name -> {
+                try (var connection = new WarmUpConnection(address, tls != null)) {
+                    WarmUp warmUp = new WarmUp(new WarmUpClient(connection, token), name, caches, commits);
+                    int roundCount = 0;
+                    while (roundCount < maxRoundCount && shouldContinue.test(roundCount)) {
+                        warmUp.runRound(roundCount++);
+                    }
+                    return roundCount;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+            return roundCounts.stream().reduce(0, Integer::sum);
         }
     }
 
     /** Sends a push, two polls and two fetches, and in some rounds creates a repository or clones one. */
     private void runRound(int round) throws IOException {
-        String root = "warm-up/pool" + round / ROUNDS_PER_POOL;
+        String root = owner + "/pool" + round / ROUNDS_PER_POOL;
         int index = round % ROUNDS_PER_POOL + 1;
         if (index == 1) {
             repository = root;
@@ -140,8 +160,8 @@ final class WarmUp {
             pushCommit(commits.getFirst());
         }
         if (round % ROUNDS_PER_FORK == 0) {
-            client.callApi("", Map.of("name", "warm-up/fork" + round, "fork_of", repository));
-            repository = "warm-up/fork" + round;
+            client.callApi("", Map.of("name", owner + "/fork" + round, "fork_of", repository));
+            repository = owner + "/fork" + round;
         }
         WarmUpHistory.Commit commit = commits.get(index);
         clearCachesIf(round % ROUNDS_PER_COLD_START == 0);

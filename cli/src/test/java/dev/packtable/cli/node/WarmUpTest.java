@@ -21,7 +21,7 @@ class WarmUpTest {
         int roundCount = WarmUp.ROUNDS_PER_POOL + 1;
 
         assertThat(WarmUp.runRounds(directory, null, count -> count < roundCount))
-                .isEqualTo(roundCount);
+                .isEqualTo(roundCount * WarmUp.CLIENT_NAMES.size());
         assertThat(directory).isEmptyDirectory();
     }
 
@@ -34,7 +34,7 @@ class WarmUpTest {
                 .getOutputOrThrow("openssl");
         FrontendConfig.Tls tls = new FrontendConfig.Tls(directory.resolve("chain.pem"), directory.resolve("key.pem"));
 
-        assertThat(WarmUp.runRounds(directory, tls, count -> count < 2)).isEqualTo(2);
+        assertThat(WarmUp.runRounds(directory, tls, count -> count < 2)).isEqualTo(2 * WarmUp.CLIENT_NAMES.size());
     }
 
     @Test
