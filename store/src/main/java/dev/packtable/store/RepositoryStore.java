@@ -17,6 +17,9 @@ public interface RepositoryStore extends AutoCloseable {
      */
     Repository open(RepositoryName name);
 
+    /** Like {@link #open(RepositoryName)}. {@code listsRefs} tells that the caller lists the refs next, which can save a round trip. */
+    Repository open(RepositoryName name, boolean listsRefs);
+
     /** Returns the pool that {@code name} leads to or recently led to, with at most one read. It is a hint, and grants nothing. */
     OptionalLong findLikelyPoolId(RepositoryName name);
 

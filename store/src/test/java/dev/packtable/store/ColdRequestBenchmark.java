@@ -176,7 +176,7 @@ class ColdRequestBenchmark {
         RoundTripCounter counter = frontend.counter();
         counter.reset();
         double startBytes = getReadBytes();
-        request.send(frontend.store().open(UPSTREAM));
+        request.send(frontend.store().open(UPSTREAM, /* listsRefs= */ name.equals("poll")));
         if (FRONTEND_COUNT == 0) {
             frontends.remove(index).store().close();
         }

@@ -6,8 +6,10 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.ObjectHasher;
@@ -15,6 +17,7 @@ import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.DataChunkRecord;
+import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
@@ -89,6 +92,74 @@ class ColdRoundTripTest {
     void pollReadsTheNameTheStateAndTheRefLayer() throws IOException {
         assertRoundTripCount(
                 3, repository -> assertThat(repository.listRefs("refs/", "")).hasSize(41));
+    }
+
+    @Test
+    void laterPollsReadTheRefLayerBesideTheState() throws IOException {
+        storeLayerHint();
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            assertThat(store.open(UPSTREAM, /* listsRefs= */ true).listRefs("refs/", ""))
+                    .hasSize(41);
+        }
+        assertThat(counter.getRoundTripCount()).as(counter.formatCalls()).isEqualTo(2);
+    }
+
+    @Test
+    void hintOfDeletedRefLayersChangesNoAnswer() throws IOException {
+        storeLayerHint();
+        List<RefCommand> commands = IntStream.range(40, 80)
+                .mapToObj(i -> new RefCommand("refs/tags/v" + i, ObjectId.zeroId(), commits.getFirst()))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+                .containsOnly(UPDATED);
+        TestMaintenance.sweepTwice(fixture);
+
+        assertThat(fixture.createColdStore()
+                        .open(UPSTREAM, /* listsRefs= */ true)
+                        .listRefs("refs/", ""))
+                .hasSize(81);
+    }
+
+    private void storeLayerHint() {
+        fixture.createColdStore().open(UPSTREAM, /* listsRefs= */ true);
+        ByteString partition = ByteString.copyFromUtf8(
+                "repository_name/" + Math.floorMod(UPSTREAM.value().hashCode(), 16));
+        await().until(() -> NameReservation.parseFrom(fixture.tables
+                        .metadata()
+                        .readCell(partition, ByteString.copyFromUtf8(UPSTREAM.value()))
+                        .orElseThrow()
+                        .value())
+                .hasLikelyLayers());
+    }
+
+    @Test
+    void fetchOfTheDefaultBranchReadsNoRefLayerUnlessItSendsAnObjectOfOne() throws IOException {
+        ObjectId have = commits.get(commits.size() - 2);
+        assertThat(traceFetch(List.of(have))).doesNotContain("RefLayer");
+        assertThat(traceFetch(List.of())).contains("RefLayer");
+        // With a sibling's objects in the pool, every fetch computes all that the refs reach.
+        fixture.store.fork(UPSTREAM, StoreFixture.FORK);
+        fixture.push(StoreFixture.FORK, "refs/heads/topic", fixture.history.createCommit(Map.of("fork", "edit"), have));
+        assertThat(traceFetch(List.of(have))).contains("RefLayer");
+    }
+
+    private String traceFetch(List<ObjectId> haves) throws IOException {
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            StoreFixture.writePack(
+                    store.open(UPSTREAM),
+                    new FetchRequest(
+                            List.of(commits.getLast()),
+                            haves,
+                            List.of(),
+                            new Deepen.None(),
+                            ObjectFilter.NONE,
+                            true,
+                            true,
+                            true));
+        }
+        return counter.formatCalls();
     }
 
     @Test

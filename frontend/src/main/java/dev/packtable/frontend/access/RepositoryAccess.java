@@ -16,8 +16,17 @@ public final class RepositoryAccess {
 
     /** Opens a repository that is public or in the scope of {@code grant}. Any other looks like a missing one. */
     public Repository openReadable(Grant grant, RepositoryName name) {
+        return openReadable(grant, name, /* listsRefs= */ false);
+    }
+
+    /** Like {@link #openReadable(Grant, RepositoryName)}, for a caller that lists the refs next. */
+    public Repository openListable(Grant grant, RepositoryName name) {
+        return openReadable(grant, name, /* listsRefs= */ true);
+    }
+
+    private Repository openReadable(Grant grant, RepositoryName name, boolean listsRefs) {
         try {
-            Repository repository = store.open(name);
+            Repository repository = store.open(name, listsRefs);
             if (grant.canRead(repository)) {
                 ActiveRequest.recordRepository(repository);
                 return repository;

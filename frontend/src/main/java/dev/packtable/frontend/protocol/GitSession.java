@@ -62,8 +62,7 @@ public final class GitSession implements AutoCloseable {
             }
             UploadPackV2.writeCapabilities(writer);
         } else {
-            Repository repository = openRepository(Workload.SMALL);
-
+            Repository repository = openForListing();
             if (call.isStateless()) {
                 writer.writeLine("# service=" + call.service().getProgramName());
                 writer.writeFlushPacket();
@@ -110,6 +109,16 @@ public final class GitSession implements AutoCloseable {
                 ? protocol.getAccess().openAuthorized(grant, call.repositoryName(), Permission.WRITE)
                 : protocol.getAccess().openReadable(grant, call.repositoryName());
         return repository;
+    }
+
+    /** Like {@link #openRepository}, for a list of its refs. */
+    Repository openForListing() {
+        if (call.service() == GitService.RECEIVE_PACK) {
+            return openRepository(Workload.SMALL);
+        }
+        permit.acquireSlot(Workload.SMALL);
+        grant = call.authorize();
+        return protocol.getAccess().openListable(grant, call.repositoryName());
     }
 
     /** Applies the repository's rate limit. The command that follows reports a missing repository. */

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.protocol;
 
-import dev.packtable.frontend.admission.Workload;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
@@ -67,7 +66,7 @@ final class UploadPackV2 {
     private void serveLsRefs() throws IOException {
         session.getRequest().setKind("ls_refs");
         RefFormat format = RefFormat.Version2.parse(reader);
-        session.writeRefs(session.openRepository(Workload.SMALL), format);
+        session.writeRefs(session.openForListing(), format);
     }
 
     private void serveFetch() throws IOException {

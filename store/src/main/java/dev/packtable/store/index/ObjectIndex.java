@@ -172,12 +172,18 @@ public final class ObjectIndex {
             Function<List<ByteString>, List<List<Cell>>> rowReader,
             IntPredicate isValid,
             Map<ObjectId, NumberedObject> found) {
-        readCells(pool, ids, rowReader, (cell, i) -> {
-            if (isValid.test(cell.object().number())) {
-                found.put(ids.get(i), cell.object());
-                addToCache(pool, ids.get(i), cell.object());
-            }
-        });
+        // The newest cell is the likeliest to be valid, and proving an abandoned one invalid can take reads.
+        readCells(
+                pool,
+                ids,
+                rowReader.andThen(rows -> rows.stream().map(List::reversed).toList()),
+                (cell, i) -> {
+                    if (!found.containsKey(ids.get(i))
+                            && isValid.test(cell.object().number())) {
+                        found.put(ids.get(i), cell.object());
+                        addToCache(pool, ids.get(i), cell.object());
+                    }
+                });
     }
 
     private void readCells(

@@ -71,7 +71,7 @@ final class CommandSet {
 
     /** Rejects the commands that do not fit the repository's current refs and settings. */
     void checkAgainst(RepositoryState state) {
-        RefSet refs = state.getRefs();
+        RefSet refs = state.getRefsLazily();
         RepositorySettings settings = state.getSettings();
         String headTarget = settings.getHeadTarget();
         // This rule is first, since any later one would show whether a hidden ref exists.

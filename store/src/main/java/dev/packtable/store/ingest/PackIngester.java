@@ -104,7 +104,7 @@ record PackIngester(
         if (!mergedIds.isEmpty()) {
             reads.add(() -> loadCommits(state, mergedIds));
         }
-        state.startTransfer(needsTreeIndex ? HeaderExtent.ALL : HeaderExtent.OUTLINE, reads.toArray(Runnable[]::new));
+        state.startTransfer(needsTreeIndex ? HeaderExtent.PAGES : HeaderExtent.OUTLINE, reads.toArray(Runnable[]::new));
         return new BaseLookup(state, bases);
     }
 

@@ -152,7 +152,7 @@ record PushAttempt(
         ObjectLoader loader = snapshot.getLoader();
         commands.getPending().stream()
                 .limit(MAX_CACHED_TIP_COUNT)
-                .flatMap(command -> snapshot.state().getRefs().find(command.name()).stream())
+                .flatMap(command -> snapshot.state().getRefsLazily().find(command.name()).stream())
                 .forEach(ref -> loader.cacheNumber(ref.getId(), ref.getTarget()));
     }
 

@@ -118,7 +118,7 @@ record PushValidator(
     }
 
     private Set<String> findNonFastForwards(PushedHistory history) {
-        RefSet refs = snapshot.state().getRefs();
+        RefSet refs = snapshot.state().getRefsLazily();
         List<RefCommand> updates = commands.getPending().stream()
                 .filter(command -> !command.isCreate() && !command.isDelete())
                 .filter(command -> !history.isRecentFirstParent(

@@ -226,7 +226,7 @@ public final class FetchPlanner {
 
     private void addFollowedTags(RoaringBitmap selected) {
         RepositorySettings settings = state.getSettings();
-        for (RefEntry tag : state.getRefs().findTags(selected).toList()) {
+        for (RefEntry tag : state.findTags(selected).toList()) {
             if (!selected.contains(tag.record().getNumber()) && !settings.isHidden(tag.name())) {
                 graph.peel(tag.getTarget(), selected::add);
             }

@@ -144,9 +144,9 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
         List<ChunkAddress> addresses = new ArrayList<>();
         groups.forEach(addresses::addAll);
         if (plan.isThin()) {
-            // A delta against the client's object needs that object's ID, from the local index.
+            // The local index has the ID of a base that the client has, and the hint for a new delta.
             batch.stream()
-                    .filter(ChunkSelection::isSparse)
+                    .filter(selection -> selection.isSparse() || !getStrategy().isStreamed())
                     .forEach(selection -> addresses.add(selection.chunk().index()));
         }
         List<ChunkLease> leases = getStrategy()

@@ -66,12 +66,13 @@ final class InitialHeaders {
                 && !segments.isLoaded(manifest.getSegments().getFirst(), extent);
     }
 
-    /** Loads all of each selected header, or of the oldest and newest headers if the process is cold. */
-    void loadWholeHeaders() {
-        segments.loadSegments(
-                isCold(HeaderExtent.ALL)
-                        ? manifest.listOldestAndNewest()
-                        : selected.stream().map(HeaderKey::entry).toList());
+    /** Loads {@code extent} of each selected header, or of the oldest and newest headers if the process is cold. */
+    void loadHeaders(HeaderExtent extent) {
+        segments.loadHeaders((isCold(extent)
+                        ? manifest.listOldestAndNewest().stream()
+                        : selected.stream().map(HeaderKey::entry))
+                .map(entry -> HeaderKey.of(entry, extent))
+                .toList());
     }
 
     /** Loads all of each header of which only the tip nodes were selected. A walk that leaves those would find them one at a time. */

@@ -392,7 +392,7 @@ public final class ObjectLoader implements DeltaSource {
             if (scope == TipIndex.Scope.NONE) {
                 segments.loadScheduled();
             } else {
-                initialHeaders.loadWholeHeaders();
+                initialHeaders.loadHeaders(scope == TipIndex.Scope.TREES ? HeaderExtent.PAGES : HeaderExtent.ALL);
             }
             tips = TipIndex.load(
                     getManifest().listOldestAndNewest(),

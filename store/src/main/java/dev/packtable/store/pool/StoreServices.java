@@ -64,6 +64,11 @@ public record StoreServices(
         return readPool(id, queries).orElseThrow(() -> new StaleSnapshotException("pool " + id + " was deleted"));
     }
 
+    /** Returns a loader that reads stored values of {@code id}, and no objects. */
+    public ObjectLoader createValueLoader(PoolId id) {
+        return new ObjectLoader(this, new PoolSnapshot(id, Manifest.EMPTY));
+    }
+
     /** Starts a write whose chunks can be published until the write floor passes the version of {@code snapshot}. */
     public ChunkWriter createChunkWriter(PoolSnapshot snapshot) {
         return chunks.createWriter(snapshot.createWriteId(runtime.getRandom()));

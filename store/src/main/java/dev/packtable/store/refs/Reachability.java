@@ -70,7 +70,7 @@ final class Reachability {
         return new WitnessRefs(
                 state.getLoader(),
                 names.stream()
-                        .flatMap(name -> state.getRefs().find(name).stream())
+                        .flatMap(name -> state.getRefsLazily().find(name).stream())
                         .toList(),
                 isCached);
     }

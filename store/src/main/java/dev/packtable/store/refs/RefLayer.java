@@ -104,6 +104,12 @@ final class RefLayer {
         });
     }
 
+    static boolean areCached(SharedCache cache, RefSnapshot snapshot) {
+        return snapshot.getLayersList().stream()
+                .allMatch(layer ->
+                        cache.contains(new Key(layer, findIndex(snapshot, layer).orElse(null))));
+    }
+
     static Optional<StoredValue> findIndex(RefSnapshot snapshot, StoredValue layer) {
         return snapshot.getLayerIndexesList().stream()
                 .filter(index -> index.getWriteId().equals(layer.getWriteId()))

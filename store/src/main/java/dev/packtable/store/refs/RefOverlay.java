@@ -23,7 +23,7 @@ public final class RefOverlay {
     public static void addCell(PoolWrite write, RepositoryState state, RefEntry update) {
         ByteString key = RepositoryState.getRefKey(state.getId(), update.name());
         write.requireNoneNewer(KeyRange.ofKey(key)).put(key, update.record().toByteString());
-        if (state.getRefs().find(update.name()).isEmpty()) {
+        if (state.getRefsLazily().find(update.name()).isEmpty()) {
             write.requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(state.getId(), update.name() + '/')));
             for (String ancestor : RefNames.listAncestors(update.name())) {
                 write.requireNoneNewer(KeyRange.ofKey(RepositoryState.getRefKey(state.getId(), ancestor)));

@@ -12,28 +12,28 @@ import dev.packtable.store.proto.StoredValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The refs that a stack of layers defines. Immutable and thread-safe. */
 public final class RefSet {
     private final OverlayRefs overlay;
-    private final List<RefLayer> layers;
-    private final List<RefLayer> sharedLayers;
-    private final List<RefLayer> privateLayers;
-
-    RefSet(List<RefLayer> layersNewestFirst) {
-        this(OverlayRefs.EMPTY, layersNewestFirst, layersNewestFirst, layersNewestFirst);
-    }
+    private final Supplier<Layers> layerReader;
+    private volatile @Nullable Layers loadedLayers;
 
     /** Each list has the newest first. The last two omit the layers that can have no name of their namespace. */
-    private RefSet(
-            OverlayRefs overlay, List<RefLayer> layers, List<RefLayer> sharedLayers, List<RefLayer> privateLayers) {
+    private record Layers(List<RefLayer> all, List<RefLayer> shared, List<RefLayer> unshared) {}
+
+    RefSet(List<RefLayer> layersNewestFirst) {
+        this(OverlayRefs.EMPTY, () -> new Layers(layersNewestFirst, layersNewestFirst, layersNewestFirst));
+    }
+
+    private RefSet(OverlayRefs overlay, Supplier<Layers> layerReader) {
         this.overlay = overlay;
-        this.layers = layers;
-        this.sharedLayers = sharedLayers;
-        this.privateLayers = privateLayers;
+        this.layerReader = layerReader;
     }
 
     public static RefSet read(ObjectLoader loader, List<StoredValue> layersNewestFirst) {
@@ -41,15 +41,32 @@ public final class RefSet {
                 loader, RefSnapshot.newBuilder().addAllLayers(layersNewestFirst).build()));
     }
 
-    /** Opens the layers of both snapshots of {@code record} in one batch. */
-    static RefSet read(ObjectLoader loader, RepositoryRecord record, OverlayRefs overlay) {
-        List<RefLayer> stored = RefLayer.readAll(loader, record.getSharedRefs(), record.getPrivateRefs());
-        int sharedCount = record.getSharedRefs().getLayersCount();
-        return new RefSet(overlay, stored, stored.subList(0, sharedCount), stored.subList(sharedCount, stored.size()));
+    /** Opens the layers of both snapshots of {@code record} in one batch, once a call needs more than the overlay. */
+    static RefSet openLazily(ObjectLoader loader, RepositoryRecord record, OverlayRefs overlay) {
+        return new RefSet(overlay, () -> {
+            List<RefLayer> stored = RefLayer.readAll(loader, record.getSharedRefs(), record.getPrivateRefs());
+            int sharedCount = record.getSharedRefs().getLayersCount();
+            return new Layers(stored, stored.subList(0, sharedCount), stored.subList(sharedCount, stored.size()));
+        });
+    }
+
+    /** Returns this set, after it has opened its layers. */
+    RefSet loadLayers() {
+        getLayers();
+        return this;
+    }
+
+    private Layers getLayers() {
+        Layers result = loadedLayers;
+        if (result == null) {
+            result = layerReader.get();
+            loadedLayers = result;
+        }
+        return result;
     }
 
     RefSet withOverlay(OverlayRefs otherOverlay) {
-        return new RefSet(otherOverlay, layers, sharedLayers, privateLayers);
+        return new RefSet(otherOverlay, this::getLayers);
     }
 
     /** Returns the stored form of a layer. */
@@ -110,9 +127,11 @@ public final class RefSet {
 
     private List<RefLayer> selectLayers(String prefix) {
         if (RefNames.isBranchOrTag(prefix)) {
-            return sharedLayers;
+            return getLayers().shared();
         }
-        return RefNames.canPrefixBranchOrTag(prefix) ? layers : privateLayers;
+        return RefNames.canPrefixBranchOrTag(prefix)
+                ? getLayers().all()
+                : getLayers().unshared();
     }
 
     public Stream<RefEntry> listAll() {
@@ -121,7 +140,16 @@ public final class RefSet {
 
     /** Returns the annotated tags whose peeled target is among {@code numbers}. */
     public Stream<RefEntry> findTags(RoaringBitmap numbers) {
-        return addOverlay(sharedLayers, R_TAGS, "").stream()
+        return findTags(numbers, getLayers().shared());
+    }
+
+    /** Like {@link #findTags(RoaringBitmap)}, for {@code numbers} that no stored layer reaches. */
+    Stream<RefEntry> findOverlayTags(RoaringBitmap numbers) {
+        return findTags(numbers, List.of());
+    }
+
+    private Stream<RefEntry> findTags(RoaringBitmap numbers, List<RefLayer> stored) {
+        return addOverlay(stored, R_TAGS, "").stream()
                 .flatMap(layer -> layer.findTagNames(numbers))
                 .flatMap(name -> find(name).stream())
                 .filter(entry -> entry.record().getType() == OBJ_TAG

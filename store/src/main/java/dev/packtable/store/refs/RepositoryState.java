@@ -329,12 +329,26 @@ public final class RepositoryState {
     }
 
     public RefSet getRefs() {
+        return getRefsLazily().loadLayers();
+    }
+
+    /** Like {@link #getRefs}, but reads nothing for a name that the overlay has. */
+    public RefSet getRefsLazily() {
         RefSet result = refs;
         if (result == null) {
-            result = RefSet.read(loader, record, cells.overlay());
+            result = RefSet.openLazily(loader, record, cells.overlay());
             refs = result;
         }
         return result;
+    }
+
+    /** Returns the annotated tags whose peeled target is among {@code numbers}. */
+    public Stream<RefEntry> findTags(RoaringBitmap numbers) {
+        return prefersOverlay()
+                        && !RoaringBitmap.intersects(
+                                numbers, ReferenceCounts.readReachable(loader, record.getSharedRefs()))
+                ? getRefsLazily().findOverlayTags(numbers)
+                : getRefs().findTags(numbers);
     }
 
     /** Returns the targets of those of {@code ids} that are among about {@code scannedRefCount} refs which clients often fetch. */
@@ -346,6 +360,12 @@ public final class RepositoryState {
                 found.put(ref.getId(), ref.getTarget());
             }
         };
+        if (prefersOverlay()) {
+            cells.overlay().listAll().stream().filter(ref -> !ref.isDeletion()).forEach(visitor);
+            if (missingIds.isEmpty()) {
+                return found;
+            }
+        }
         if (isBusy()) {
             getRefs().find(getSettings().getHeadTarget()).ifPresent(visitor);
             // A scan encodes the overlay, which would cost more than the lookups that it saves.
@@ -372,6 +392,9 @@ public final class RepositoryState {
             reachable = result;
             if (hasLargeOverlay()) {
                 services.caches().derived().put(new LargeOverlayKey(id), true);
+            }
+            if (isWitnessedByOverlay()) {
+                services.caches().derived().put(new UnwitnessedKey(id), true);
             }
         }
         return result;
@@ -419,14 +442,18 @@ public final class RepositoryState {
             Stream.of(firstReads).forEach(Runnable::run);
             return;
         }
+        boolean needsLayers = extent == HeaderExtent.ALL || !prefersOverlay();
+        // A fetch tests its objects against the bitmap, before it looks for their tags in a layer.
         Stream<Runnable> optionalReads = Stream.concat(
-                listSnapshots().flatMap(snapshot -> ReferenceCounts.listReachableReads(loader, snapshot).stream()),
+                listSnapshots()
+                        .filter(_ -> needsLayers || extent == HeaderExtent.TIP_NODES)
+                        .flatMap(snapshot -> ReferenceCounts.listReachableReads(loader, snapshot).stream()),
                 Stream.of(loader::getDead, loader::loadInitialSegments));
         Parallel.runAll(
                 services.runtime(),
                 Stream.of(
                                 Stream.of(firstReads),
-                                Stream.<Runnable>of(this::getRefs),
+                                Stream.<Runnable>of(this::getRefs).filter(_ -> needsLayers),
                                 optionalReads.map(RepositoryState::ignoreReadFailure))
                         .flatMap(reads -> reads)
                         .toArray(Runnable[]::new));
@@ -464,12 +491,31 @@ public final class RepositoryState {
                     services,
                     this,
                     witnessNames,
-                    /* avoidsBitmap= */ isMoving
+                    /* avoidsBitmap= */ (isMoving || prefersOverlay())
                             && reachable == null
                             && !cache.contains(new ReachableKey(getVersion())));
             reachability = result;
         }
         return result;
+    }
+
+    /**
+     * Returns whether to answer from the overlay and the history of its refs as far as possible, which reads no layer and no graph
+     * data of other refs. That ends in this process with the first request that needs {@link #getReachable}.
+     */
+    private boolean prefersOverlay() {
+        return isWitnessedByOverlay() && !services.caches().derived().contains(new UnwitnessedKey(id));
+    }
+
+    /** With objects of another member in the pool, the duration of a failed test would reveal those. */
+    private boolean isWitnessedByOverlay() {
+        int group = id.getLayoutGroup();
+        return !isBusy()
+                && loader.getManifest().getSegments().reversed().stream()
+                        .allMatch(entry -> entry.record().hasLayoutGroup()
+                                && entry.record().getLayoutGroup() == group)
+                && Stream.concat(Stream.of(getSettings().getHeadTarget()), witnessNames.stream())
+                        .allMatch(name -> cells.overlay().find(name) != null);
     }
 
     private boolean hasLargeOverlay() {
@@ -596,6 +642,13 @@ public final class RepositoryState {
     /** Returns what a new fork would reach. */
     public RoaringBitmap computeInheritedReachable() {
         return getSharedNamespace(List.of()).computeReachable(new Graph(loader));
+    }
+
+    private record UnwitnessedKey(MemberId id) implements SharedCache.Key<Boolean> {
+        @Override
+        public int getSizeBytes(Boolean value) {
+            return 0;
+        }
     }
 
     private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}

@@ -10,6 +10,8 @@ import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.NameReservation;
+import dev.packtable.store.proto.RefSnapshot;
+import dev.packtable.store.refs.LayerHints;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Parallel;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -67,13 +70,48 @@ final class NameRegistry {
                 metadata, cache, runtime, name -> tryResolveName(name).map(ResolvedName::state));
     }
 
-    /** A recovery can leave two records with one name, of which the reservation decides. So it ends the use of the cache. */
     RepositoryState getState(RepositoryName name) {
+        return findCachedState(name).orElseGet(() -> resolveName(name).state());
+    }
+
+    /** Like {@link #getState}. If it reads the reservation, it reads the ref layers that this names beside the repository. */
+    RepositoryState getStateForListing(RepositoryName name) {
+        return findCachedState(name).orElseGet(() -> {
+            ResolvedName resolved = tryResolveName(
+                            name,
+                            reservation -> LayerHints.startLoading(
+                                    services, reservation.id().pool(), reservation.likelyLayers()))
+                    .orElseThrow(() -> new RepositoryNotFoundException(name));
+            LayerHints.findUpdate(
+                            services, resolved.state(), resolved.reservation().likelyLayers())
+                    .ifPresent(layers -> runtime.startIoTask(() -> storeLikelyLayers(resolved.reservation(), layers)));
+            return resolved.state();
+        });
+    }
+
+    private void storeLikelyLayers(Reservation reservation, RefSnapshot layers) {
+        ByteString value = createRecord(reservation.id(), reservation.nonce())
+                .setLikelyLayers(layers)
+                .build()
+                .toByteString();
+        try {
+            writeIfUnchanged(
+                    reservation.name(), reservation.version(), new Mutation.Put(toKey(reservation.name()), value));
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LOG.debug("the reservation of {} keeps its outdated ref layers", reservation.name(), e);
+        }
+    }
+
+    private static NameReservation.Builder createRecord(MemberId id, long nonce) {
+        return NameReservation.newBuilder().setRepositoryId(id.toBytes()).setNonce(nonce);
+    }
+
+    /** A recovery can leave two records with one name, of which the reservation decides. So it ends the use of the cache. */
+    private Optional<RepositoryState> findCachedState(RepositoryName name) {
         MemberId cachedId = cache.getIfPresent(new NameKey(name, chunks.getDeletionFence()));
         return Optional.ofNullable(cachedId)
                 .flatMap(id -> findRepository(name, id))
-                .filter(state -> !state.getRecord().getHasUnconfirmedSettings())
-                .orElseGet(() -> resolveName(name).state());
+                .filter(state -> !state.getRecord().getHasUnconfirmedSettings());
     }
 
     /** Reads the repository that has {@code name}. It tries {@code likelyId} first, which a detach can have replaced. */
@@ -108,12 +146,17 @@ final class NameRegistry {
     }
 
     private Optional<ResolvedName> tryResolveName(RepositoryName name) {
+        return tryResolveName(name, _ -> {});
+    }
+
+    private Optional<ResolvedName> tryResolveName(RepositoryName name, Consumer<Reservation> reservationListener) {
         NameKey cacheKey = new NameKey(name, chunks.getDeletionFence());
         Optional<Reservation> previous = Optional.empty();
         // The reservation is read again, because the repository can move to another pool between the two reads.
         for (var current = readReservation(name);
                 current.isPresent() && !current.equals(previous);
                 current = readReservation(name)) {
+            reservationListener.accept(current.get());
             MemberId id = current.get().id();
             Optional<RepositoryState> repository = findRepository(name, id)
                     .or(() ->
@@ -169,21 +212,26 @@ final class NameRegistry {
 
     private Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, MemberId id) {
         long nonce = runtime.getRandom().nextLong();
-        ByteString value = NameReservation.newBuilder()
-                .setRepositoryId(id.toBytes())
-                .setNonce(nonce)
-                .build()
-                .toByteString();
+        ByteString value = createRecord(id, nonce).build().toByteString();
         return writeIfUnchanged(name, expectedVersion, new Mutation.Put(toKey(name), value))
                         instanceof WriteResult.Applied applied
-                ? Optional.of(new Reservation(name, id, nonce, applied.version()))
+                ? Optional.of(new Reservation(name, id, nonce, applied.version(), RefSnapshot.getDefaultInstance()))
                 : Optional.empty();
     }
 
     /** Removes a reservation whose repository has given up the name. */
     void release(Reservation reservation) {
         try {
-            writeIfUnchanged(reservation.name(), reservation.version(), Mutation.deleteKey(toKey(reservation.name())));
+            // An update of its ref layers changes the version of a reservation, and keeps its nonce.
+            Optional<Reservation> current = Optional.of(reservation);
+            while (current.isPresent()
+                    && !writeIfUnchanged(
+                                    reservation.name(),
+                                    current.get().version(),
+                                    Mutation.deleteKey(toKey(reservation.name())))
+                            .isApplied()) {
+                current = readReservation(reservation.name()).filter(found -> found.nonce() == reservation.nonce());
+            }
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.debug("the reservation of {} stays until the name is next used", reservation.name(), e);
         }
@@ -300,14 +348,15 @@ final class NameRegistry {
     /** A repository, and the reservation through which it holds its name. */
     record ResolvedName(Reservation reservation, RepositoryState state) {}
 
-    record Reservation(RepositoryName name, MemberId id, long nonce, long version) {
+    record Reservation(RepositoryName name, MemberId id, long nonce, long version, RefSnapshot likelyLayers) {
         private static Reservation parse(VersionedCell cell) {
             NameReservation record = Codecs.parseRecord(NameReservation.parser(), cell.value());
             return new Reservation(
                     new RepositoryName(cell.key().toStringUtf8()),
                     MemberId.parse(record.getRepositoryId()),
                     record.getNonce(),
-                    cell.version());
+                    cell.version(),
+                    record.getLikelyLayers());
         }
 
         Condition requireUnfenced() {

@@ -155,6 +155,11 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
+    public Repository open(RepositoryName name, boolean listsRefs) {
+        return listsRefs ? toRepository(names.getStateForListing(name)) : open(name);
+    }
+
+    @Override
     public OptionalLong findLikelyPoolId(RepositoryName name) {
         return names.findLikelyId(name).stream()
                 .mapToLong(id -> id.pool().value())

@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Builds the {@link EntryDirectory} of one segment. Not thread-safe. */
 final class EntryDirectoryWriter {
     private static final int CHAIN_BASE_OFFSET = 2 * Integer.BYTES;
+    private static final int MAX_CHAIN_TIP_COUNT = 4096;
 
     private final StoreRuntime runtime;
     private final ScratchSpace scratch;
@@ -107,11 +108,10 @@ final class EntryDirectoryWriter {
     }
 
     /**
-     * Passes the pages to {@code chunkWriter}. With {@code listsChainTips}, the record has the chain base of each entry that is
+     * Passes the pages to {@code chunkWriter}. The record has the chain base of each entry that is
      * likely the newest version of a path, or is among {@code crossChunkBases}.
      */
-    EntryDirectoryRecord finish(
-            boolean listsChainTips, RoaringBitmap crossChunkBases, Function<byte[], ChunkPointer> chunkWriter) {
+    EntryDirectoryRecord finish(RoaringBitmap crossChunkBases, Function<byte[], ChunkPointer> chunkWriter) {
         int rowCount = rows.position() / EntryDirectory.ROW_BYTES;
         LongBuffer order = scratch.allocateLongs(rowCount);
         for (int row = 0; row < rowCount; row++) {
@@ -129,7 +129,7 @@ final class EntryDirectoryWriter {
                 rows.get(rowOffset, chunk, offset, EntryDirectory.ROW_BYTES);
                 int number = rows.getInt(rowOffset);
                 int chainBase = rows.getInt(rowOffset + CHAIN_BASE_OFFSET);
-                if (listsChainTips
+                if (record.getChainBasesCount() < MAX_CHAIN_TIP_COUNT
                         && chainBase != DeltaSource.NO_BASE
                         && (!innerEntries.contains(number) || crossChunkBases.contains(number))) {
                     chainTips.add(number);

@@ -16,6 +16,8 @@ public enum HeaderExtent {
     TIP_NODES,
     /** Also the numbers, and either the entry directory or all but the trailing chunk. Enough to read most single objects. */
     OUTLINE,
+    /** Also the data chunks and pages. It is one of its neighbors, depending on the segment. */
+    PAGES,
     ALL;
 
     /** Returns the smallest extent, from this one on, that can be read by itself from the header of {@code record}. */
@@ -23,6 +25,7 @@ public enum HeaderExtent {
         return switch (this) {
             case TIP_NODES -> record.hasTipNodes() ? this : OUTLINE.roundUp(record);
             case OUTLINE -> record.hasOutline() ? this : ALL;
+            case PAGES -> record.getChunkCount() == 1 ? OUTLINE.roundUp(record) : ALL;
             case ALL -> this;
         };
     }

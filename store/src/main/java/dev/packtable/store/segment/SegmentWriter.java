@@ -177,8 +177,7 @@ public final class SegmentWriter {
             header.addAllTipNodes(tipNodes.selectNodes(nodes));
         }
         if (directory != null && !directory.isEmpty()) {
-            header.setDirectory(
-                    directory.finish(writesChainBases, refDeltaBases, chunk -> writeChunk(chunk, headerSequence)));
+            header.setDirectory(directory.finish(refDeltaBases, chunk -> writeChunk(chunk, headerSequence)));
         }
         return header.setNumbers(Codecs.encodeBitmap(numbers))
                 .setCrossChunkBases(Codecs.encodeBitmap(refDeltaBases))

@@ -4,8 +4,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Search;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,6 +33,13 @@ final class TipNodeSelector {
         }
     }
 
+    private static Optional<GraphNode> findNode(List<GraphNode> nodes, int number) {
+        int index = Search.findFirst(nodes.size(), i -> nodes.get(i).getNumber() >= number);
+        return index < nodes.size()
+                ? Optional.of(nodes.get(index)).filter(node -> node.getNumber() == number)
+                : Optional.empty();
+    }
+
     private long computeRank(GraphNode commit) {
         return (tipTrees.contains(commit.getRoot()) ? 1L << Integer.SIZE : 0) + commit.getGeneration();
     }
@@ -40,12 +50,16 @@ final class TipNodeSelector {
             return List.of();
         }
         List<GraphNode> selected = new ArrayList<>(List.of(tip));
-        for (int number : tip.getSkipChainList()) {
-            int index = Search.findFirst(nodes.size(), i -> nodes.get(i).getNumber() >= number);
-            if (index < nodes.size() && nodes.get(index).getNumber() == number) {
-                selected.add(nodes.get(index));
-            }
-        }
+        IntSet numbers = new IntLinkedOpenHashSet(tip.getSkipChainList());
+        // Most clients that fetch the tip have its parent.
+        tip.getParentsList().stream()
+                .limit(1)
+                .flatMap(parent -> findNode(nodes, parent).stream())
+                .forEach(parent -> {
+                    numbers.add(parent.getNumber());
+                    numbers.addAll(parent.getSkipChainList());
+                });
+        numbers.forEach(number -> findNode(nodes, number).ifPresent(selected::add));
         while (selected.stream().mapToInt(GraphNode::getSerializedSize).sum() > MAX_TOTAL_BYTES) {
             selected.removeLast();
         }

@@ -174,7 +174,7 @@ abstract class Operation {
     }
 
     final Snapshot openSnapshot(RepositoryStore store, RepositoryName repositoryName) {
-        Repository repository = store.open(repositoryName);
+        Repository repository = store.open(repositoryName, /* listsRefs= */ true);
         checkInvariant(
                 repository.getSettings().name().equals(repositoryName),
                 "opening %s returned %s",
