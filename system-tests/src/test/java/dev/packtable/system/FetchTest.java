@@ -1,5 +1,7 @@
 package dev.packtable.system;
 
+import java.util.HexFormat;
+
 import static dev.packtable.system.GitObjects.createBlob;
 import static dev.packtable.system.GitObjects.createChain;
 import static dev.packtable.system.GitObjects.createCommit;
@@ -122,6 +124,21 @@ class FetchTest extends ProtocolTestBase {
     }
 
     @Test
+    void cloneWithAStricterFilterFetchesTheDeltaBaseThatItLacks() throws Exception {
+        String content = HexFormat.of().formatHex(createRandomBlob(4096).getContent());
+        RawObject first = createCommit(createTree(Map.of("file", createBlob(content))), history.get(1));
+        pushRef(MAIN, first);
+        GitClient clone = source.createSibling();
+        clone.run("clone", "--filter=blob:none", "--no-checkout", readUrl, ".");
+        pushRef(MAIN, createCommit(createTree(Map.of("file", createBlob(content + "edit"))), first));
+
+        clone.run("fetch", "--filter=blob:limit=1m", "origin");
+
+        assertThat(clone.run("show", "origin/main:file")).isEqualTo(content + "edit");
+        clone.run("fsck");
+    }
+
+@Test
     void followsOnlyTagsOfFetchedObjects() throws Exception {
         pushRef(MAIN, history.get(1));
         ClientPair clients = new ClientPair(source, readUrl);

@@ -5,7 +5,6 @@ import dev.packtable.store.chunk.ChunkRange;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
-import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSlice;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.DataChunkAddress;
@@ -47,11 +46,12 @@ final class DeltaChainLoader implements EntryReader.ReadPolicy {
     /** The chains are read on demand beyond this. */
     private long remainingBytes;
 
-    DeltaChainLoader(ObjectLoader loader, EntryReader entries, StoreRuntime runtime, long cacheBytes, int objectCount) {
+    DeltaChainLoader(
+            ObjectLoader loader, EntryReader entries, StoreRuntime runtime, long cacheBytes, boolean readsRanges) {
         this.loader = loader;
         this.entries = entries;
         this.runtime = runtime;
-        readsRanges = !runtime.exceeds(Threshold.SLICED_BATCH_OBJECT_COUNT, objectCount);
+        this.readsRanges = readsRanges;
         remainingBytes = Math.min(MAX_READ_BYTES, cacheBytes / CACHE_BYTES_PER_READ_BYTE);
     }
 

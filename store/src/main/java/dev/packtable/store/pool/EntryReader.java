@@ -1,7 +1,6 @@
 package dev.packtable.store.pool;
 
 import static java.util.Objects.requireNonNull;
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkRange;
@@ -76,10 +75,8 @@ record EntryReader(SegmentMap segments, ChunkStore chunks, ChunkRangeReader rang
             return null;
         }
         LocalIndexTable table = tips.get().findTable(entry, number);
-        ObjectLocation listed = table != null && header.hasPages() ? header.locate(number, table) : null;
-        // A caller that has loaded the tip index walks trees, and finds the next levels in the same chunks.
-        if (listed != null && (listed.type() == OBJ_TREE || chunks.isCached(neededChunk.apply(listed.chunk())))) {
-            return EntryAddress.of(listed);
+        if (table != null && header.hasPages()) {
+            return EntryAddress.of(header.locate(number, table));
         }
         EntryDirectory directory = chunks.allowsRanges() ? header.getDirectory() : null;
         ChunkRange page = directory == null ? null : directory.findPage(number);
@@ -91,7 +88,7 @@ record EntryReader(SegmentMap segments, ChunkStore chunks, ChunkRangeReader rang
                 }
             }
             if (!policy.tryUseRange(page)) {
-                if (listed == null && header.hasPages() && header.hasTipTree()) {
+                if (header.hasPages() && header.hasTipTree()) {
                     // The directory may list only the tip tree, and a miss then costs no further round trip.
                     policy.tryUseChunk(header.getLocatorPage(number));
                 }
@@ -102,9 +99,7 @@ record EntryReader(SegmentMap segments, ChunkStore chunks, ChunkRangeReader rang
                 return new EntryAddress(row.location(), row.slice(), row.chainBase());
             }
         }
-        if (listed != null) {
-            return EntryAddress.of(listed);
-        }
+
         Segment segment = header.hasPages() ? header : findHeader(entry, HeaderExtent.ALL, policy);
         return segment != null && policy.tryUseChunk(segment.getLocatorPage(number))
                 ? EntryAddress.of(segment.locate(number))

@@ -95,6 +95,9 @@ public final class ObjectLoader implements DeltaSource {
     private volatile TipIndex tips = TipIndex.EMPTY;
     private volatile boolean hasTreeIndex;
 
+    /** A walk finds its next levels in the same chunks, so slices would only add round trips. */
+    private volatile boolean isWalkingTrees;
+
     /** The loader of the newest snapshot that {@link #callRelocating} has read. */
     private volatile @Nullable ObjectLoader successor;
 
@@ -388,6 +391,9 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     private TipIndex loadTipIndex(long maxBytes, TipIndex.Scope scope) {
+        if (scope == TipIndex.Scope.ALL) {
+            isWalkingTrees = true;
+        }
         ignoreDataLoss(() -> {
             if (scope == TipIndex.Scope.NONE) {
                 segments.loadScheduled();
@@ -631,8 +637,10 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     private DeltaChainLoader createChainLoader(int objectCount) {
+        boolean readsRanges =
+                !isWalkingTrees && !services.runtime().exceeds(Threshold.SLICED_BATCH_OBJECT_COUNT, objectCount);
         return new DeltaChainLoader(
-                this, entries, services.runtime(), services.caches().heapBytes(), objectCount);
+                this, entries, services.runtime(), services.caches().heapBytes(), readsRanges);
     }
 
     private List<GraphNode> readStoredNodes(IntList numbers) {

@@ -94,7 +94,7 @@ public enum Threshold {
     /** A segment embeds this many bytes of chunks in its header. */
     INLINE_CHUNK_BYTES(64 << 10),
     /** The first chunk of a segment without a directory takes no blob beyond this size, so that its trees can be read without them. */
-    LEADING_CHUNK_BYTES(1 << 10),
+    LEADING_CHUNK_BYTES(4 << 10),
     /** A segment of more objects has an entry directory, and embeds no data. */
     EMBEDDED_OBJECT_COUNT(64),
     /** The same for a segment that is written in parts. The front ends that follow a busy pool read all of each batch of pushes. */
