@@ -79,6 +79,8 @@ record PackIngester(
 
     /** Returns the parents outside of a small pack's resolved commits, if those are several. */
     private Set<ObjectId> listParentsOfMerge() {
+        // A malformed commit cannot be parsed.
+        defects.refuseNewDefects();
         Set<ObjectId> parentIds = new HashSet<>();
         if (!pack.getRuntime().exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, pack.getEntryCount())) {
             int[] commits = IntStream.range(0, pack.getEntryCount())
