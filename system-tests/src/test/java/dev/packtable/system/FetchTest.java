@@ -1,7 +1,5 @@
 package dev.packtable.system;
 
-import java.util.HexFormat;
-
 import static dev.packtable.system.GitObjects.createBlob;
 import static dev.packtable.system.GitObjects.createChain;
 import static dev.packtable.system.GitObjects.createCommit;
@@ -10,6 +8,7 @@ import static dev.packtable.system.GitObjects.createTag;
 import static dev.packtable.system.GitObjects.createTree;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -138,7 +137,7 @@ class FetchTest extends ProtocolTestBase {
         clone.run("fsck");
     }
 
-@Test
+    @Test
     void followsOnlyTagsOfFetchedObjects() throws Exception {
         pushRef(MAIN, history.get(1));
         ClientPair clients = new ClientPair(source, readUrl);
