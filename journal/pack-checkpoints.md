@@ -32,9 +32,12 @@ In the hosting mix, one run each:
 | --- | --- | --- | --- |
 | 8 million objects, 300 forks, 5,000 pushes; saturated, and with a grace period so short that slow responses replayed | After each segment | 53% | 52% |
 | 1 million objects, 100 forks, 4,000 pushes | Complete chunks first | 87% | 53% |
-PRODROW
+| 8 million objects, 300 forks, 5,000 pushes, at 2 units per second | All | 83% | 69% |
 
 The generator's branches edit 32 directories each and add no file, which suits this design better than real commits do. Full clones mostly miss: a push changes the count, and few forks have the same.
+
+SHA-1 was 19% of the front ends' CPU in the first run and 9% in the last. With a hit, a cached full clone took 1.14 CPU s per GB instead of 1.63:
+see [streamed-packs.md](streamed-packs.md).
 
 ## Next steps
 

@@ -97,8 +97,8 @@ SHA-1, TLS and the sockets alone take 2.23 uncached and 1.10 cached, so no chang
 | The checksum | CRC-32C and CRC-32 together | Each takes 0.03 s per GB with the JVM's intrinsic. No library was timed. |
 | Direct buffers or arrays on the front end | Reused arrays | The JDK's SHA-1 needs an array: on a cold direct buffer it took 0.73 s per GB, and 0.69 with our own copy. Arrays count toward the heap that admission control reserves, and one that a hedged or abandoned read drops is ordinary garbage. Retained Netty buffers were not built. |
 | One thread | No: the event loop receives, and a task per run waits for it | Hedging keeps working while the client is slow, and the simulation runs this code. The price is in the table above. |
-| A node's memory | Over a limit, it answers "too large", and clients ask for one cell at a time | A queue would let a paused front end block the others. |
-| A pack larger than the cache | Takes only free space, and chunks unused for 10 minutes | Caffeine decides on admission after the copy. Offering a sample of the chunks would still evict those that are read once. |
+| A node's memory | At first, over a limit it answered "too large". Now it loads a value only when the socket can take it. | A queue would let a paused front end block the others. |
+| A pack larger than the cache | At first it took only free space, and chunks unused for 10 minutes. [A later design](clone-cache-admission.md) replaced that. | Caffeine decides on admission after the copy. Offering a sample of the chunks would still evict those that are read once. |
 
 ## What failed
 
@@ -113,14 +113,63 @@ SHA-1, TLS and the sockets alone take 2.23 uncached and 1.10 cached, so no chang
 
 `StreamedCloneTest` compacts, flips bytes and kills a node while a clone waits for its client. `BulkReadTest` and the random schedules do the
 latter two in the table's simulation. The store's simulation failed, as it should, when an array was recycled early and when the check of a bulk
-read was removed. It still has no off-heap cache.
+read was removed. Half of its front ends have an off-heap cache, which never fills. It also failed when a checkpoint was used for the wrong prefix. The table's simulation has no value files, so only `StreamedCloneTest` and unit tests cover deferred loads.
+
+## The second pass
+
+It added [checkpoints of the SHA-1](pack-checkpoints.md), [a new admission to the cache](clone-cache-admission.md) and deferred loads on the storage nodes. All three goals are still
+missed: [performance.md](../docs/performance.md#cpu-per-byte-of-a-clone) has every run of 7b19707 against c043d8d. The method is the one above, with
+one history in three pools and medians of 5 rounds, or 9 for depth 1. The host withheld 441 of 10,463 CPU seconds, and the ranges show it.
+
+| CPU s per GB, from profiles of 7b19707 with no checkpoint to use | Limit | Uncached | Cached | Depth 1, empty caches |
+| --- | --- | --- | --- | --- |
+| Storage node: read; encrypt; send | 0.05; 0.12; 0.29 | 0.17; 0.32; 0.45 | | 0.18; 0.39; 0.51 |
+| Receive; decrypt | 0.15; 0.12 | 0.18; 0.38 | | 0.22; 0.47 |
+| Copy into an array; copy into or out of the cache | 0.07 | 0.16; 0 | 0; 0.10 | 0.16; 0.19 |
+| Checksums of chunks and of the pack | 0.09 | 0.26 | 0.07 | 0.29 |
+| Walk trees and plan | 0 | 0 | 0 | 0.71 |
+| Slice chunks, record offsets, copy into packets | 0.02 | 0.30 | 0.24 | 0.31 |
+| SHA-1 | 0.50 | 0.57 | 0.60 | 0.56 |
+| Encrypt; send | 0.12; 0.29 | 0.31; 0.43 | 0.35; 0.38 | 0.38; 0.49 |
+| JIT, GC, idle work and the rest | 0 | 0.57 | 0.05 on the front end | 1.8 |
+
+The profiler adds about a fifth. SHA-1, TLS and the sockets are 2.6 uncached and 1.3 cached in it, so the cause of the miss is unchanged.
+
+These ran on 8 cores of a machine with a load average of 150 to 200, in 6 interleaved rounds of two clones of one repository, without the JIT's time.
+
+| Tried | CPU s per GB: median (range) | Verdict |
+| --- | --- | --- |
+| Cached: buffers of 256 KiB, writes of 1 MiB | 1.54 (1.43 to 1.96) | Kept |
+| Buffers of 64 KiB and writes of 256 KiB, to stay in the L2 cache | 1.64 (1.43 to 1.78) | No gain |
+| The same without the 32 KiB buffer for short pieces | 1.60 (1.53 to 1.80) | No gain |
+| The same with a socket buffer of 256 KiB | 1.59 (1.37 to 2.04) | No gain |
+| One write per buffer of 128 KiB; of 256 KiB | 1.58 (1.42 to 1.92); 1.55 (1.34 to 1.79) | No gain |
+| Uncached: the node loads all 16 values, and then sends them | 3.13 (2.82 to 3.25) | Replaced |
+| The node loads each value when its socket can take it | 3.12 (2.93 to 3.22) | I expected 0.3 less. Kept because a slow caller now holds one value, so no budget degrades the reads of 200 front ends to single cells. |
+
+A quarter of the send was in `tcp_write_xmit` and in timer interrupts: without the `fq` queueing discipline, BBR paces with timers. A loopback sender took 0.33 to 0.38 s per GB with BBR, and 0.22 to 0.25 with
+CUBIC, in 4 alternating runs. That is the host's choice, so the servers leave it alone.
+
+A thread that reads its own storage connection was not built: it would save the 0.16 of one copy and some wake-ups, and lose hedging while the client is slow.
+
+## Depth-1 clones that wait for seconds
+
+Release 0.3.0 gave a first byte after 7 s at p99, at 3.33 units per second in the production configuration. It needs 7.4 CPU s per unit, so that rate asks for 25 cores, and the servers have 16.
+Two runs had 8 million objects, 300 forks and 5,000 pushes, after under a minute of warm-up, on different machines.
+
+| Build | Units per second | CPU s per unit | Mean time of a clone of either kind | Threads waiting for a CPU permit | Depth-1 first byte, p99 |
+| --- | --- | --- | --- | --- | --- |
+| Checkpoints after each segment | 3.33 | 8.16, 8.20, 7.57 | 4.2 s | 23 more after 24 s | Not recorded |
+| 7b19707 | 2 | 8.05, 8.19 | 1.5 s | 27 more after 16 s | 430 ms, 535 ms |
+
+The front ends read under 0.4% of the bytes that they sent from storage, so the cause is saturation and not a cold cache. That the wait is in the queue for slots was inferred, not measured.
+A byte cost twice as much as on an idle machine, probably because the virtual cores are hyperthreads that the clients share. In the second run the front ends' CPU was: JIT 17%, encryption 16%, sends 16%, SHA-1 9%,
+copies and checksums 11%, slicing and offsets 7%, and planning and re-encoding 8%. Neither release 0.3.0 nor git ran on those machines, so the runs show no gain per unit, and the goal of 0.17 of git's CPU is not near.
 
 ## Next steps
 
-1. Let the clone's own thread read a connection that it has for itself. Receiving, decrypting and verifying are 0.45 above their limit.
-2. Pass each value of a storage node through one small buffer, from the read to the socket. Changing only the thread gained nothing.
-3. For cached clones, only less SHA-1 or fewer socket writes can reach the goal: share the digest's state after a common prefix, and serve static packs.
-4. Record offsets per chunk and not per entry, from a list of each chunk's bases.
-5. Read verified ranges of 16 KiB. That needs a checksum per range, and had no caller yet.
-6. Keep the chunks of incompressible blobs by reference in a compaction.
-7. Measure a pool beyond the storage nodes' page cache, on many machines, and small reads beside bulk reads. None of these was measured.
+1. Serve static packs. Only they remove TLS, the sends and SHA-1 from the front ends.
+2. Send a complete chunk without cross-chunk deltas from the cache's pages straight to the TLS engine. That needs pinned pages, and would save up to a tenth of the mix's CPU.
+3. A depth-1 clone through a cold front end spends 0.7 s per GB on its tree walk.
+4. Keep the offsets of bases by location. Relocation needs the set of written numbers, which is what costs a cache miss per entry.
+5. Measure a pool beyond the storage nodes' page cache, on many machines, small reads beside bulk reads, and the mix beside git on one machine. None of these was measured.
