@@ -151,6 +151,7 @@ final class NumberedHistory {
                 EntryEncoding.ofPush(pack),
                 _ -> group,
                 group,
+                /* leadingObjects= */ new RoaringBitmap(),
                 computeTipTree(),
                 listSuperseded(),
                 graph.listStoredNodes(),

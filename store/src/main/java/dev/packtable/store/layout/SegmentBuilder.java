@@ -43,6 +43,7 @@ public final class SegmentBuilder {
     private static final int REENCODED_ENTRY_OVERHEAD_BYTES = 200;
     private static final int REENCODE_BATCH_SIZE = 16;
     private static final int POSITION_BITS = 28;
+    private static final long MAX_GROUP_RANK = (1L << Integer.SIZE) - 1;
     private static final int ADJACENT_SEGMENT_COUNT = 40;
 
     private final SegmentContent content;
@@ -201,9 +202,12 @@ public final class SegmentBuilder {
     }
 
     private long getGroupKey(int entry) {
-        return (Integer.toUnsignedLong(content.groups().applyAsInt(entry) - content.firstGroup()) << 3)
-                | (content.isInTipTree(entry) ? 0 : 4)
-                | (pack.getType(entry) - 1);
+        long rank = content.leadingObjects().contains(content.getNumber(entry))
+                ? 0
+                : Math.min(
+                        MAX_GROUP_RANK,
+                        1 + Integer.toUnsignedLong(content.groups().applyAsInt(entry) - content.firstGroup()));
+        return (rank << 3) | (content.isInTipTree(entry) ? 0 : 4) | (pack.getType(entry) - 1);
     }
 
     private boolean isCopied(int entry) {

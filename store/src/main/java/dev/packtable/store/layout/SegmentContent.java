@@ -15,6 +15,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param numbers each entry's object number, or {@link #NO_NUMBER}; an entry that is not stored can have one
  * @param groups the repository that an entry is laid out for
  * @param firstGroup the group that is stored first, since the others have deltas against it
+ * @param leadingObjects are stored before all groups, since most requests read only those
  * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
@@ -27,6 +28,7 @@ public record SegmentContent(
         EntryEncoding encoding,
         IntUnaryOperator groups,
         int firstGroup,
+        RoaringBitmap leadingObjects,
         RoaringBitmap tipTree,
         RoaringBitmap superseded,
         List<GraphNode> nodes,
@@ -41,6 +43,7 @@ public record SegmentContent(
                 newEncoding,
                 groups,
                 firstGroup,
+                leadingObjects,
                 tipTree,
                 superseded,
                 nodes,

@@ -100,7 +100,8 @@ final class CompactionInput {
     }
 
     /** Lays out what {@code upstream} reaches for it, and the other objects as they were. */
-    SegmentContent toContent(Upstream upstream, RoaringBitmap superseded, List<GraphNode> nodes) {
+    SegmentContent toContent(
+            Upstream upstream, RoaringBitmap leadingObjects, RoaringBitmap superseded, List<GraphNode> nodes) {
         BitSet allEntries = new BitSet();
         allEntries.set(0, pack.getEntryCount());
         return new SegmentContent(
@@ -110,6 +111,7 @@ final class CompactionInput {
                 EntryEncoding.ofInputSegments(pack, baseHints::get),
                 entry -> upstream.reachable().contains(numbers.get(entry)) ? upstream.group() : groups.get(entry),
                 upstream.group(),
+                leadingObjects,
                 upstream.tipTree(),
                 superseded,
                 nodes,

@@ -27,6 +27,7 @@ import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.SegmentWriter;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
@@ -330,7 +331,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         RoaringBitmap superseded = findSuperseded(job);
         // A new base from a hint or a search could close a cycle with the deltas of another part.
         if (job.isPart() || !isLarge(loader, inputs)) {
-            return input.toContent(Upstream.createEmpty(), superseded, nodes);
+            return input.toContent(Upstream.createEmpty(), findLeadingObjects(services, job), superseded, nodes);
         }
         // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
         boolean needsTipTree = olderSegments.isEmpty() || !CompactionPolicy.isSearchable(services.runtime(), segments);
@@ -338,7 +339,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
                 .findOldest()
                 .map(state -> readUpstream(state, needsTipTree))
                 .orElseGet(Upstream::createEmpty);
-        SegmentContent content = input.toContent(upstream, superseded, nodes);
+        SegmentContent content = input.toContent(upstream, findLeadingObjects(services, job), superseded, nodes);
         // An older segment can have deltas against a superseding one, so a new delta could close a cycle.
         boolean mayCloseCycle = inputs.size() < segments.size()
                 && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
@@ -371,6 +372,29 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         }
     }
 
+    /**
+     * Returns the objects of upstream's default branch, if they are a minority in recent pushes. Left among those of other branches,
+     * they would make a fetch of that branch read everything that was pushed since the client's last one.
+     */
+    private static RoaringBitmap findLeadingObjects(StoreServices services, Job job) {
+        if (job.listOlderSegments().isEmpty()
+                || !services.runtime().exceeds(Threshold.CHUNK_BYTES, CompactionPolicy.getStoredBytes(job.inputs()))) {
+            return new RoaringBitmap();
+        }
+        return LostData.tryRead(() -> new PoolMembers(services, job.loader().getPoolId())
+                        .findOldest()
+                        .map(state -> new Graph(state.getLoader())
+                                .computeReachable(findDefaultTip(state).stream().toList())))
+                .flatMap(Function.identity())
+                .map(defaultBranch -> RoaringBitmap.and(defaultBranch, job.kept()))
+                .filter(objects -> objects.getCardinality() < job.kept().getCardinality() / 2)
+                .orElseGet(RoaringBitmap::new);
+    }
+
+    private static Optional<NumberedObject> findDefaultTip(RepositoryState state) {
+        return state.getRefs().find(state.getSettings().getHeadTarget()).map(RefEntry::getTarget);
+    }
+
     private static boolean hasDeltasAgainst(ObjectLoader loader, List<SegmentEntry> segments, RoaringBitmap bases) {
         loader.loadSegments(segments);
         return segments.stream()
@@ -385,8 +409,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
 
     private static Upstream readUpstream(RepositoryState state, boolean needsTipTree) {
         Graph graph = new Graph(state.getLoader());
-        Optional<NumberedObject> tip =
-                state.getRefs().find(state.getSettings().getHeadTarget()).map(RefEntry::getTarget);
+        Optional<NumberedObject> tip = findDefaultTip(state);
         return new Upstream(
                 state.getId().getLayoutGroup(),
                 state.getReachable(),

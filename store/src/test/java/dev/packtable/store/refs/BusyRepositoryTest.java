@@ -5,10 +5,14 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
@@ -27,6 +31,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A repository whose merges of the overlay overlap. */
 class BusyRepositoryTest {
@@ -211,6 +216,37 @@ class BusyRepositoryTest {
 
         assertThat(fixture.metrics.counter("packtable.chunk.read.bytes").count())
                 .isEqualTo(readBytes);
+    }
+
+    @Test
+    void compactionSeparatesTheDefaultBranchFromOtherPushes() throws IOException {
+        Random random = new Random(1);
+        fixture.push(
+                UPSTREAM,
+                "refs/heads/large",
+                fixture.history.createCommit(Map.of("large", TestHistory.createRandomBytes(random, 100_000)), base));
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        ObjectId tip = base;
+        for (int i = 0; i < 40; i++) {
+            tip = fixture.history.createCommit(Map.of("file" + i, TestHistory.createRandomBytes(random, 4000)), tip);
+            fixture.push(UPSTREAM, MAIN, tip);
+            fixture.push(
+                    UPSTREAM,
+                    "refs/heads/task" + i,
+                    fixture.history.createCommit(
+                            Map.of(
+                                    "b", TestHistory.createRandomBytes(random, 40_000),
+                                    "c", TestHistory.createRandomBytes(random, 40_000)),
+                            base));
+        }
+
+        TestMaintenance.compactFrom(fixture, 1);
+
+        RepositoryState state = readState();
+        RoaringBitmap defaultBranch = new Graph(state.getLoader())
+                .computeReachable(
+                        List.of(state.getRefs().find(MAIN).orElseThrow().getTarget()));
+        assertThat(state.getLoader().selectEntries(defaultBranch)).hasSizeLessThan(6);
     }
 
     private void assertCachedStateIsCurrent() {
