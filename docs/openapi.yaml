@@ -546,7 +546,7 @@ paths:
         - $ref: "#/components/parameters/PageSize"
       responses:
         "200":
-          description: One change for each event after the cursor, and one for each of the two pools of a detach.
+          description: One change for each event after the cursor, for each of the two pools of a detach, and for ref updates that a damaged ref log hides from the feed.
           content:
             application/json:
               schema:

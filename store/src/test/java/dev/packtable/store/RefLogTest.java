@@ -5,6 +5,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.refs.RefLog;
@@ -114,6 +115,34 @@ class RefLogTest {
 
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .containsExactly(UPSTREAM);
+    }
+
+    /** A backup copies only the pools that are reported, and needs no ref log. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pushThatFollowsALostPageIsReportedAsAChangeOfItsPool(boolean sharesAppend) throws IOException {
+        String cursor = fixture.store.readPoolChanges(EventPage.END_CURSOR, 1).nextCursor();
+        pushManyTags("a");
+        Set<CellKey> keysBeforeArchive = Set.copyOf(fixture.chunks.getValues().keySet());
+        readLog().archiveCells(fixture.createServices());
+        fixture.chunks.getValues().keySet().retainAll(keysBeforeArchive);
+        cursor = fixture.store.readPoolChanges(cursor, 1000).nextCursor();
+
+        fixture.push(UPSTREAM, "refs/heads/topic", commit);
+        // With this many, one has the shard of upstream.
+        IntStream.range(0, sharesAppend ? 200 : 0)
+                .forEach(index ->
+                        fixture.store.create(RepositorySettings.createDefault(new RepositoryName("other/" + index))));
+
+        PoolChangePage page = fixture.store.readPoolChanges(cursor, 1000);
+        assertThat(page.changes())
+                .filteredOn(change -> change.repositoryId()
+                        .equals(fixture.store.open(UPSTREAM).getId()))
+                .extracting(PoolChangePage.Change::poolId, PoolChangePage.Change::isMove)
+                .containsExactly(tuple(fixture.getMemberId(UPSTREAM).pool().value(), false));
+        assertThat(fixture.store.readPoolChanges(page.nextCursor(), 1000).changes())
+                .isEmpty();
+        assertThat(fixture.store.readEvents("", 1000).events()).isNotEmpty();
     }
 
     private void pushManyTags(String prefix) throws IOException {

@@ -70,6 +70,17 @@ class IncrementalBackupTest extends BackupTestBase {
         assertRestores(createSnapshot(), readState(cluster));
     }
 
+    /** The feed reports two unpublished detaches as one, without the pool in between. */
+    @Test
+    void omitsADeletedRepositoryThatWasCopiedBetweenTwoDetaches() throws Exception {
+        cluster.runBefore("openPool", () -> cluster.getFrontend().runMaintenance(FORK, MaintenanceTask.DETACH));
+        createSnapshot("--full");
+        cluster.getFrontend().runMaintenance(FORK, MaintenanceTask.DETACH);
+        cluster.deleteRepository(FORK.value());
+
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
     @Test
     void listsAllRepositoriesAfterARecovery() throws Exception {
         Runnable rollback = cluster.createRollback();

@@ -33,6 +33,9 @@ final class EventBatch {
     /** The type of the two records of a detach, which are no {@link Event}s. Since cluster version 4. */
     static final String MOVE_TYPE = "MOVE";
 
+    /** The type of a record that stands for ref updates behind a lost page of the ref log. It is no {@link Event} either. */
+    static final String UNREADABLE_TYPE = "UNREADABLE";
+
     private static final int MAX_EVENT_BYTES = 32 << 10;
     static final int MAX_BATCH_BYTES = MetadataTable.MAX_WRITE_BYTES / 2;
 
@@ -79,8 +82,11 @@ final class EventBatch {
     boolean hasOnlyRefUpdates() {
         return pendingChanges.isEmpty()
                 && events.stream()
-                        .allMatch(event -> event.getType().equals(Event.Type.REF_UPDATE.name())
-                                || event.getType().equals(MOVE_TYPE));
+                        .allMatch(event -> event.getType().equals(Event.Type.REF_UPDATE.name()) || !isEvent(event));
+    }
+
+    static boolean isEvent(EventRecord record) {
+        return !record.getType().equals(MOVE_TYPE) && !record.getType().equals(UNREADABLE_TYPE);
     }
 
     /** Adds the changes up to {@code state}. The ref log is read later, and its newer records may follow a rename. */
@@ -118,9 +124,9 @@ final class EventBatch {
         if (!isFirstBatch && !publishedDigest.equals(progress.getSettingsDigest())) {
             addEvent(startEvent(Event.Type.UPDATE));
         }
+        RefLog log = RefLog.read(state);
         try (MemoryPool.Reservation memory = runtime.getMemory().createReservation(MemoryUse.INGEST)) {
-            RefLog.read(state)
-                    .streamRecords(progress.getSequence(), storedBytes -> reserveRecords(memory, storedBytes))
+            log.streamRecords(progress.getSequence(), storedBytes -> reserveRecords(memory, storedBytes))
                     .takeWhile(record -> !isFull() && record.getSequence() <= endSequence)
                     .forEach(record -> {
                         addSettingsChanges(state, record.getSequence() - 1);
@@ -134,9 +140,18 @@ final class EventBatch {
                             "the ref log of {} has lost a page; run verify",
                             state.getRecord().getName(),
                             e);
+            addUnreadableUpdates(log.getLastSequence());
         }
         if (!isFull()) {
             addSettingsChanges(state, endSequence);
+        }
+    }
+
+    /** A backup reads only the pools that have a record. There is one per {@code lastSequence}, however often a mark is published. */
+    private void addUnreadableUpdates(long lastSequence) {
+        if (recordsPools && progress.getUnreadableSequence() != lastSequence) {
+            progress.setUnreadableSequence(lastSequence);
+            addEvent(startRecord(UNREADABLE_TYPE));
         }
     }
 

@@ -152,12 +152,12 @@ public final class EventFeed {
                 ? readEnd()
                 : readRecords(cursorText.isEmpty() ? null : parseCursor(cursorText), limit, isPassive);
         // A reader may take an empty page for the end.
-        while (!page.records().isEmpty() && page.records().stream().noneMatch(EventFeed::isEvent)) {
+        while (!page.records().isEmpty() && page.records().stream().noneMatch(EventBatch::isEvent)) {
             page = readRecords(page.next(), limit, isPassive);
         }
         return new EventPage(
                 page.records().stream()
-                        .filter(EventFeed::isEvent)
+                        .filter(EventBatch::isEvent)
                         .map(EventFeed::toEvent)
                         .toList(),
                 formatCursor(page.next()),
@@ -182,7 +182,9 @@ public final class EventFeed {
         return new PoolChangePage(
                 page.records().stream()
                         .map(record -> new PoolChangePage.Change(
-                                record.getPoolId(), record.getRepositoryId(), !isEvent(record)))
+                                record.getPoolId(),
+                                record.getRepositoryId(),
+                                record.getType().equals(EventBatch.MOVE_TYPE)))
                         .toList(),
                 formatCursor(page.next().toBuilder().setDeletionFence(fence).build()),
                 page.hasMore() || page.hasSkippedTablet());
@@ -192,7 +194,7 @@ public final class EventFeed {
     public Stream<Event> streamPublishedEvents() {
         return shards.stream()
                 .flatMap(EventShard::streamEvents)
-                .filter(EventFeed::isEvent)
+                .filter(EventBatch::isEvent)
                 .map(EventFeed::toEvent);
     }
 
@@ -376,10 +378,6 @@ public final class EventFeed {
     /** Publishing can be repeated, and is not the change that the caller asked for. */
     private static UnavailableException toRetryable(UnknownOutcomeException failure) {
         return new UnavailableException("the event feed did not confirm a write", failure);
-    }
-
-    private static boolean isEvent(EventRecord record) {
-        return !record.getType().equals(EventBatch.MOVE_TYPE);
     }
 
     private static String formatCursor(EventCursor cursor) {

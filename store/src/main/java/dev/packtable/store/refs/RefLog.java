@@ -154,6 +154,16 @@ public final class RefLog {
         return Stream.concat(archived, unarchived);
     }
 
+    /** Returns 0 for an empty log. It reads no chunk. */
+    public long getLastSequence() {
+        if (!recentCells.isEmpty()) {
+            return toSequence(recentCells.getLast().cell().version());
+        }
+        return archive.getPagesCount() == 0
+                ? 0
+                : archive.getPagesList().getLast().getLastSequence();
+    }
+
     /** Returns the parts of the log that are in chunks. */
     public List<StoredValue> listStoredValues() {
         return Stream.concat(
