@@ -34,8 +34,7 @@ public final class NettyTransport implements Transport {
     @Override
     public CompletableFuture<Reply> callBulk(
             NodeRecord node, Request request, Duration timeout, IntFunction<byte[]> allocator) {
-        return startCall(
-                node, TrafficClass.BULK, request.toBuilder().setBulk(true).build(), timeout, allocator);
+        return startCall(node, TrafficClass.BULK, request, timeout, allocator);
     }
 
     private CompletableFuture<Reply> startCall(

@@ -94,8 +94,12 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     private void startRequest(Channel channel, FrameHeader header) {
         long callId = header.getCallId();
-        boolean isRead = header.getRequest().hasReadCells();
-        CompletableFuture<Reply> result = handler.handle(header.getRequest());
+        Request request = header.getRequest();
+        boolean isRead = request.hasReadCells();
+        CompletableFuture<Reply> result = handler.handle(
+                trafficClass == TrafficClass.BULK
+                        ? request.toBuilder().setBulk(true).build()
+                        : request);
         if (callId == 0 && !isRead) {
             return;
         }

@@ -15,7 +15,7 @@ public enum TrafficClass {
     }
 
     boolean accepts(Request request) {
-        return this == BULK ? request.hasReadCells() : this == of(request) && !request.getBulk();
+        return !request.getBulk() && (this == BULK ? request.hasReadCells() : this == of(request));
     }
 
     public static TrafficClass of(Request request) {

@@ -58,6 +58,24 @@ class ServerConnectionTest {
         assertThat(value.refCnt()).isZero();
     }
 
+    /** Release 0.3.0 refuses the field, so a client that sends it must fail in every test of bulk reads. */
+    @Test
+    void connectionMarksItsReadsAsBulkAndRefusesThatFieldFromAClient() {
+        List<Request> requests = new ArrayList<>();
+        RequestHandler handler = request -> {
+            requests.add(request);
+            return new CompletableFuture<>();
+        };
+        EmbeddedChannel bulkChannel = new EmbeddedChannel(new ServerConnection(handler, TrafficClass.BULK, "node-1"));
+        Request.Builder read = Request.newBuilder().setReadCells(KeyList.getDefaultInstance());
+
+        bulkChannel.writeInbound(Frame.ofRequest(1, read.build()));
+        bulkChannel.writeInbound(Frame.ofRequest(2, read.setBulk(true).build()));
+
+        assertThat(requests).containsExactly(read.build());
+        assertThat(bulkChannel.isOpen()).isFalse();
+    }
+
     @Test
     void requestInTheNameOfAnotherNodeClosesTheConnection() {
         channel.writeInbound(Frame.ofRequest(
