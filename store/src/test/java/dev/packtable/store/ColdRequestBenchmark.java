@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,9 @@ class ColdRequestBenchmark {
 
     /** Each request picks one of this many stores, which keep their caches. With 0, it gets a new store. */
     private static final int FRONTEND_COUNT = Integer.getInteger("replay.frontends", 0);
+
+    /** After each commit, one of this many forks gets a commit of its own. */
+    private static final int FORK_COUNT = Integer.getInteger("replay.forks", 0);
 
     private static final int PUSHES_PER_CLONE = 10;
     private static final int HAVE_COUNT = 16;
@@ -65,6 +69,10 @@ class ColdRequestBenchmark {
                 .toList()
                 .reversed();
         importHistory(commits.get(HAVE_COUNT - 1));
+        List<RepositoryName> forks = IntStream.range(0, FORK_COUNT)
+                .mapToObj(i -> new RepositoryName("user" + i + "/fork"))
+                .toList();
+        forks.forEach(fork -> fixture.store.fork(UPSTREAM, fork));
         for (int i = HAVE_COUNT; i < commits.size(); i++) {
             ObjectId tip = commits.get(i);
             byte[] pack = createPack(tip.name() + "\n^" + commits.get(i - 1).name() + "\n");
@@ -73,6 +81,12 @@ class ColdRequestBenchmark {
                     "push",
                     repository -> assertThat(StoreFixture.pushCommands(repository, commands, pack))
                             .containsOnly(UPDATED));
+            if (!forks.isEmpty()) {
+                fixture.push(
+                        forks.get(random.nextInt(FORK_COUNT)),
+                        "refs/heads/topic" + i,
+                        fixture.history.createCommit(Map.of("file", TestHistory.createText(i))));
+            }
             TestMaintenance.compactWhileDue(fixture);
             measure(
                     "poll",

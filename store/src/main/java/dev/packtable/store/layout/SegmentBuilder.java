@@ -10,7 +10,6 @@ import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolMetadata;
-import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
@@ -44,7 +43,7 @@ public final class SegmentBuilder {
     private static final int REENCODE_BATCH_SIZE = 16;
     private static final int POSITION_BITS = 28;
     private static final long MAX_GROUP_RANK = (1L << Integer.SIZE) - 1;
-    private static final int ADJACENT_SEGMENT_COUNT = 40;
+    private static final long ADJACENT_BYTES = 16 << 20;
 
     private final SegmentContent content;
     private final SpooledPack pack;
@@ -104,17 +103,12 @@ public final class SegmentBuilder {
                 chunks.getRuntime().exceeds(embeddedObjectCount, maxObjectCount));
     }
 
-    /** The key changes with each compaction and as a backlog grows, so a busy pool's writes move from tablet to tablet. */
+    /** The key changes as the pool grows, so a busy pool's writes move from tablet to tablet. */
     private static ByteString computeLocalityKey(ObjectLoader loader) {
-        List<SegmentEntry> segments = loader.getManifest().getSegments();
-        int compactedCount = segments.size();
-        while (compactedCount > 0 && !segments.get(compactedCount - 1).isCompacted()) {
-            compactedCount--;
-        }
-        return Codecs.encodeLongs(
-                loader.getPoolId().value(),
-                compactedCount == 0 ? 0 : segments.get(compactedCount - 1).getMaxRank(),
-                (segments.size() - compactedCount) / ADJACENT_SEGMENT_COUNT);
+        long poolBytes = loader.getManifest().getSegments().stream()
+                .mapToLong(segment -> segment.record().getStoredBytes())
+                .sum();
+        return Codecs.encodeLongs(loader.getPoolId().value(), poolBytes / ADJACENT_BYTES);
     }
 
     /** Writes the entries of {@code content}, without its graph nodes. */
