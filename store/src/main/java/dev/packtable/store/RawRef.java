@@ -27,4 +27,18 @@ public interface RawRef {
         /** Returns false to end the scan. */
         boolean visitRef(RawRef ref) throws IOException;
     }
+
+    /** A visitor that receives most refs of a long scan in blocks, so that it can cache what it derives from them. */
+    interface BlockVisitor extends Visitor {
+        void visitBlock(Block block) throws IOException;
+    }
+
+    /** A few dozen consecutive refs of a scan, or fewer or none. It is valid only during the call of the {@link BlockVisitor}. */
+    interface Block {
+        /** Returns an immutable value that is equal only for blocks with the same refs, in any version of any repository. */
+        Object getKey();
+
+        /** Passes the refs to {@code visitor}, which must not end the scan. */
+        void scanRefs(Visitor visitor) throws IOException;
+    }
 }

@@ -5,17 +5,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes one ref listing as blocks of pkt-lines, in bounded memory. Not thread-safe. */
+/** Encodes one ref listing as pkt-lines, in bounded memory. Not thread-safe. */
 final class RefEncoder {
-    private static final int MAX_BLOCK_BYTES = 64 << 10;
+    private static final int MAX_PART_BYTES = 64 << 10;
     private static final int ID_LENGTH = Constants.OBJECT_ID_STRING_LENGTH;
 
     /** The two ASCII digits of each byte, big-endian. */
@@ -24,20 +27,35 @@ final class RefEncoder {
                     HexFormat.of().toHighHexDigit(value) << 8 | HexFormat.of().toLowHexDigit(value))
             .toArray();
 
-    /** Receives the blocks in order, and may keep them. */
+    /** Receives the parts of a listing in order, and may keep them. */
     @FunctionalInterface
-    interface BlockConsumer {
-        void accept(byte[] block) throws IOException;
+    interface PartConsumer {
+        void accept(byte[] part) throws IOException;
     }
 
+    /** How a line shows the target of an annotated tag. */
+    private enum PeeledStyle {
+        OMITTED,
+        SECOND_LINE,
+        ATTRIBUTE
+    }
+
+    private record BlockKey(Object block, PeeledStyle style) {}
+
     private final VisibleRefs refs;
-    private final BlockConsumer consumer;
-    private ByteBuffer block = ByteBuffer.allocate(2 << 10);
+    private final ListingCache cache;
+    private final PartConsumer consumer;
+    private ByteBuffer buffer = ByteBuffer.allocate(2 << 10);
+
+    /** The parts of the block that is being encoded, which go to the cache before they go to the consumer. */
+    private @Nullable ByteArrayOutputStream blockBytes;
+
     /** Protocol v0 appends the capabilities to whichever line comes first. */
     private String pendingCapabilities = "";
 
-    RefEncoder(VisibleRefs refs, BlockConsumer consumer) {
+    RefEncoder(VisibleRefs refs, ListingCache cache, PartConsumer consumer) {
         this.refs = refs;
+        this.cache = cache;
         this.consumer = consumer;
     }
 
@@ -46,7 +64,7 @@ final class RefEncoder {
             case RefFormat.Version0 version0 -> encodeVersion0(version0);
             case RefFormat.Version2 version2 -> encodeVersion2(version2);
         }
-        emitBlock();
+        flushBuffer();
     }
 
     private void encodeVersion0(RefFormat.Version0 format) throws IOException {
@@ -59,14 +77,7 @@ final class RefEncoder {
                     Constants.HEAD + pendingCapabilities + " symref=HEAD:"
                             + head.get().name());
         }
-        refs.scanAdvertisedRefs(ref -> {
-            appendRef(ref, ref.getIdOffset(), pendingCapabilities, RawRef.NO_PEELED_ID);
-            int peeledIdOffset = isFetch ? ref.getPeeledIdOffset() : RawRef.NO_PEELED_ID;
-            if (peeledIdOffset != RawRef.NO_PEELED_ID) {
-                appendRef(ref, peeledIdOffset, "^{}", RawRef.NO_PEELED_ID);
-            }
-            return true;
-        });
+        refs.scanAdvertisedRefs(new LineWriter(isFetch ? PeeledStyle.SECOND_LINE : PeeledStyle.OMITTED));
         if (!pendingCapabilities.isEmpty()) {
             appendLine(ObjectId.zeroId(), "capabilities^{}" + pendingCapabilities);
         }
@@ -77,15 +88,7 @@ final class RefEncoder {
             encodeHead(format);
         }
         for (String prefix : format.prefixes()) {
-            refs.scanRefs(prefix, ref -> {
-                int peeledIdOffset = format.showPeeled() ? ref.getPeeledIdOffset() : RawRef.NO_PEELED_ID;
-                appendRef(
-                        ref,
-                        ref.getIdOffset(),
-                        peeledIdOffset == RawRef.NO_PEELED_ID ? "" : " peeled:",
-                        peeledIdOffset);
-                return true;
-            });
+            refs.scanRefs(prefix, new LineWriter(format.showPeeled() ? PeeledStyle.ATTRIBUTE : PeeledStyle.OMITTED));
         }
     }
 
@@ -103,7 +106,7 @@ final class RefEncoder {
     private void appendLine(ObjectId id, String text) throws IOException {
         byte[] packet = PacketWriter.encodePacket(id.name() + " " + text + "\n");
         reserveLine(packet.length);
-        block.put(packet);
+        buffer.put(packet);
     }
 
     /** Appends the ID at {@code idOffset}, the name, {@code suffix}, and the ID at {@code suffixIdOffset} if there is one. */
@@ -115,35 +118,84 @@ final class RefEncoder {
                 + (suffixIdOffset == RawRef.NO_PEELED_ID ? 0 : ID_LENGTH)
                 + 2;
         reserveLine(length);
-        block.putInt(PacketWriter.encodeLength(length));
+        buffer.putInt(PacketWriter.encodeLength(length));
         appendId(ref.getArray(), idOffset);
-        block.put((byte) ' ').put(ref.getArray(), ref.getNameOffset(), ref.getNameLength());
+        buffer.put((byte) ' ').put(ref.getArray(), ref.getNameOffset(), ref.getNameLength());
         if (!suffix.isEmpty()) {
-            block.put(suffix.getBytes(ISO_8859_1));
+            buffer.put(suffix.getBytes(ISO_8859_1));
         }
         if (suffixIdOffset != RawRef.NO_PEELED_ID) {
             appendId(ref.getArray(), suffixIdOffset);
         }
-        block.put((byte) '\n');
+        buffer.put((byte) '\n');
     }
 
     private void reserveLine(int length) throws IOException {
-        if (block.remaining() < length) {
-            emitBlock();
-            block = block.capacity() < MAX_BLOCK_BYTES ? ByteBuffer.allocate(MAX_BLOCK_BYTES) : block.clear();
+        if (buffer.remaining() < length) {
+            flushBuffer();
+            if (buffer.capacity() < MAX_PART_BYTES) {
+                buffer = ByteBuffer.allocate(MAX_PART_BYTES);
+            }
         }
         pendingCapabilities = "";
     }
 
     private void appendId(byte[] array, int offset) {
         for (int i = offset; i < offset + Constants.OBJECT_ID_LENGTH; i += 2) {
-            block.putInt(HEX_DIGIT_PAIRS[array[i] & 0xff] << 16 | HEX_DIGIT_PAIRS[array[i + 1] & 0xff]);
+            buffer.putInt(HEX_DIGIT_PAIRS[array[i] & 0xff] << 16 | HEX_DIGIT_PAIRS[array[i + 1] & 0xff]);
         }
     }
 
-    private void emitBlock() throws IOException {
-        byte[] bytes = new byte[block.position()];
-        block.get(0, bytes);
-        consumer.accept(bytes);
+    private void flushBuffer() throws IOException {
+        byte[] bytes = Arrays.copyOf(buffer.array(), buffer.position());
+        buffer.clear();
+        if (blockBytes != null) {
+            blockBytes.writeBytes(bytes);
+        } else if (bytes.length > 0) {
+            consumer.accept(bytes);
+        }
+    }
+
+    private final class LineWriter implements RawRef.BlockVisitor {
+        private final PeeledStyle style;
+
+        LineWriter(PeeledStyle style) {
+            this.style = style;
+        }
+
+        @Override
+        public boolean visitRef(RawRef ref) throws IOException {
+            int peeledIdOffset = style == PeeledStyle.OMITTED ? RawRef.NO_PEELED_ID : ref.getPeeledIdOffset();
+            if (peeledIdOffset != RawRef.NO_PEELED_ID && style == PeeledStyle.ATTRIBUTE) {
+                appendRef(ref, ref.getIdOffset(), " peeled:", peeledIdOffset);
+                return true;
+            }
+            appendRef(ref, ref.getIdOffset(), pendingCapabilities, RawRef.NO_PEELED_ID);
+            if (peeledIdOffset != RawRef.NO_PEELED_ID) {
+                appendRef(ref, peeledIdOffset, "^{}", RawRef.NO_PEELED_ID);
+            }
+            return true;
+        }
+
+        @Override
+        public void visitBlock(RawRef.Block block) throws IOException {
+            if (!pendingCapabilities.isEmpty()) {
+                block.scanRefs(this);
+                return;
+            }
+            flushBuffer();
+            BlockKey key = new BlockKey(block.getKey(), style);
+            byte[] bytes = cache.findBlock(key);
+            if (bytes == null) {
+                ByteArrayOutputStream output = new ByteArrayOutputStream(0);
+                blockBytes = output;
+                block.scanRefs(this);
+                flushBuffer();
+                blockBytes = null;
+                bytes = output.toByteArray();
+                cache.putBlock(key, bytes);
+            }
+            consumer.accept(bytes);
+        }
     }
 }

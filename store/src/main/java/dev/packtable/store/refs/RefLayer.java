@@ -49,6 +49,7 @@ final class RefLayer {
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private final PagedValue content;
+    private final @Nullable StoredValue source;
     private final @Nullable LayerIndex index;
     private final int rowCount;
     private final int tableOffset;
@@ -57,14 +58,16 @@ final class RefLayer {
     private final Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache;
 
     RefLayer(byte[] bytes) {
-        this(PagedValue.wrap(bytes), null, Supplier::get);
+        this(PagedValue.wrap(bytes), null, null, Supplier::get);
     }
 
     private RefLayer(
             PagedValue content,
+            @Nullable StoredValue source,
             @Nullable LayerIndex index,
             Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache) {
         this.content = content;
+        this.source = source;
         this.index = index;
         this.tagTargetCache = tagTargetCache;
         int trailerOffset = content.getSizeBytes() - TRAILER_BYTES;
@@ -121,10 +124,10 @@ final class RefLayer {
         Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache =
                 scan -> loader.computeIfAbsent(new TagTargetsKey(key.layer()), scan);
         if (key.index() == null) {
-            return new RefLayer(value, null, tagTargetCache);
+            return new RefLayer(value, key.layer(), null, tagTargetCache);
         }
         LayerIndex index = new LayerIndex(Codecs.parseRecord(RefLayerIndex.parser(), value.readAll()));
-        return new RefLayer(loader.openValueLazily(key.layer()), index, tagTargetCache);
+        return new RefLayer(loader.openValueLazily(key.layer()), key.layer(), index, tagTargetCache);
     }
 
     /** Reads in one batch the chunks that a search of each of {@code layers} for {@code start} needs. */
@@ -144,6 +147,12 @@ final class RefLayer {
         if (indexedContent != null) {
             indexedContent.prefetchParts(parts.stream().distinct().toList());
         }
+    }
+
+    /** Returns where the layer is stored, which identifies its content, or null if it exists only in memory. */
+    @Nullable
+    StoredValue getSource() {
+        return source;
     }
 
     boolean isIndexed() {
@@ -237,6 +246,10 @@ final class RefLayer {
             nameOffset = records.load(start, rowLength);
             array = records.getArray();
             return true;
+        }
+
+        int getRowIndex() {
+            return currentRow;
         }
 
         boolean tryMoveToNext() {

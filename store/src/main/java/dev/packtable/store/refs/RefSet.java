@@ -106,6 +106,9 @@ public final class RefSet {
     /** Like {@link #list}, without allocating per ref. */
     public void scan(String prefix, RawRef.Visitor visitor) throws IOException {
         for (MergingCursor rows = createCursor(prefix, ""); rows.advance(); ) {
+            if (visitor instanceof RawRef.BlockVisitor blockVisitor && rows.tryVisitBlock(blockVisitor)) {
+                continue;
+            }
             if (!rows.getRow().isDeletion() && !visitor.visitRef(rows.getRow())) {
                 return;
             }
