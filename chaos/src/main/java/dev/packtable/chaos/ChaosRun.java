@@ -103,6 +103,7 @@ final class ChaosRun {
         switch (options.scenario) {
             case FAULTS, OPERATIONS -> {
                 workload.startHeavyTenant();
+                workload.startBusyRepositoryClient();
                 injectFaults();
             }
             case ATTACH -> injectFaults();

@@ -33,6 +33,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration MAX_THINK_TIME = Duration.ofMillis(300);
     private static final Duration MAX_PULL_REQUEST_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration MAX_BUSY_REPOSITORY_INTERVAL = Duration.ofSeconds(20);
     private static final Duration MAX_BACKUP_INTERVAL = Duration.ofSeconds(90);
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
 
@@ -122,6 +123,14 @@ public final class Workload implements AutoCloseable {
                 clients,
                 MAX_THINK_TIME,
                 (client, random) -> new HeavyTenantRound(clients, random, this::awaitStop).runRound(client));
+    }
+
+    /** Adds one client that keeps one repository after another busy. */
+    public void startBusyRepositoryClient() {
+        startClient(
+                clients,
+                MAX_BUSY_REPOSITORY_INTERVAL,
+                (_, random) -> new BusyRepositoryRound(clients, random, this::awaitStop).runRound());
     }
 
     /** Adds one client that takes snapshots. Nothing else may use {@code backups} until {@link #stopClients}. */
