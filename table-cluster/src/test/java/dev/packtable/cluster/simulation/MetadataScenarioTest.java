@@ -89,16 +89,33 @@ class MetadataScenarioTest {
         assertThat(electionTerms).hasSizeLessThanOrEqualTo(2);
     }
 
-    @Test
-    void requestsToFollowersDoNotDeposeLeaderThatHasQuorum() {
-        client.putValue("old");
+    /** Returns the number of vote requests from now on. */
+    private static AtomicInteger cutLeaderFromClientAndOneFollower(SimulatedCluster cluster) {
+        SimulatedNode leader = cluster.findLeader(METADATA_GROUP_ID);
         AtomicInteger voteCount = new AtomicInteger();
         cluster.network.interceptor = (_, request) -> {
             voteCount.addAndGet(request.hasRaft() && request.getRaft().getKind() == RaftEnvelope.Kind.VOTE ? 1 : 0);
             return Duration.ZERO;
         };
-        cluster.network.cutBothWays(leader.id, client.id);
-        cluster.network.cutBothWays(leader.id, follower.id);
+        cluster.network.cutBothWays(leader.id, cluster.client.id);
+        cluster.network.cutBothWays(leader.id, cluster.getNodesExcept(leader).getFirst().id);
+        return voteCount;
+    }
+
+    @Test
+    void requestsThatFollowersRefuseBeforeFinalizationDoNotDeposeLeader() {
+        SimulatedCluster unfinalized = SimulatedCluster.createAtVersion(3);
+        unfinalized.client.putValue("old");
+        AtomicInteger voteCount = cutLeaderFromClientAndOneFollower(unfinalized);
+
+        assertThatThrownBy(unfinalized.client::getValue).isInstanceOf(UnavailableException.class);
+        assertThat(voteCount).hasValue(0);
+    }
+
+    @Test
+    void requestsToFollowersDoNotDeposeLeaderThatHasQuorum() {
+        client.putValue("old");
+        AtomicInteger voteCount = cutLeaderFromClientAndOneFollower(cluster);
 
         for (int count = 0; count < 60; count++) {
             assertThat(client.getValue()).isEqualTo("old");
