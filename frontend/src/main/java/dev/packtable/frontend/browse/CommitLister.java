@@ -25,7 +25,7 @@ public record CommitLister(RepositoryBrowser browser, String author) {
             }
             browser.prefetchObjects(batch.stream());
             for (ObjectId id : batch) {
-                if (author.isEmpty() || readAuthor(id).contains(author)) {
+                if (author.isEmpty() || LiteralSearch.containsLiteral(readAuthor(id), author)) {
                     if (commits.size() == pageSize) {
                         return new ListingPage<>(commits, Integer.toString(nextPosition));
                     }

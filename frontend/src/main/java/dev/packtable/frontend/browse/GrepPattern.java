@@ -93,8 +93,7 @@ public final class GrepPattern {
         int first = text.length();
         for (int i = 0; i < offsets.length; i++) {
             if (offsets[i] < start) {
-                int offset = text.indexOf(literals.get(i), start);
-                offsets[i] = offset < 0 ? Integer.MAX_VALUE : offset;
+                offsets[i] = LiteralSearch.findOffset(text, literals.get(i), start);
             }
             first = Math.min(first, offsets[i]);
         }

@@ -8,6 +8,9 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -100,6 +103,16 @@ final class GrepPatternTest {
                         new GrepPattern("(a*)*(a|aa)+$", /* isRegex= */ true, /* ignoresCase= */ false),
                         "a".repeat(100_000) + "b"))
                 .isFalse();
+    }
+
+    @Test
+    void cancelledRequestEndsWithinOneLongLine() {
+        GrepPattern pattern = new GrepPattern("a".repeat(998) + "ba", /* isRegex= */ false, /* ignoresCase= */ false);
+        byte[] line = "a".repeat(1 << 20).getBytes(UTF_8);
+
+        new RequestContext(new MemoryPool(MemoryLayout.forHeap(0), _ -> {}), 0, Runnable::run, () -> true)
+                .runRequest(() -> assertThatThrownBy(() -> pattern.forEachMatch(line, line.length, (_, _) -> true))
+                        .hasMessage("the request was cancelled"));
     }
 
     @ParameterizedTest
