@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /**
  * Group commit. Thread-safe. A process runs a few writers per pool at once, each a lone push or a {@link PushBatch}. Further
- * pushes wait, and form the next batch when a writer ends. See journal/group-commit.md.
+ * pushes wait, and form the next batch when a writer ends or enough have gathered. See journal/group-commit.md.
  */
 final class PushBatcher {
     /** A push starts a batch after this wait, so that the timeouts of an unavailable table do not add up. */
@@ -72,7 +72,7 @@ final class PushBatcher {
         synchronized (this) {
             PoolQueue queue = getQueue(pool);
             queue.waiting.add(push);
-            batch = hasCapacity(queue) ? takeBatch(queue, push) : List.of();
+            batch = isBatchDue(queue) ? takeBatch(queue, queue.waiting.getFirst()) : List.of();
         }
         assignBatch(batch);
 
@@ -116,7 +116,7 @@ final class PushBatcher {
     private synchronized List<BatchedPush> finishWriter(PoolId pool) {
         PoolQueue queue = getQueue(pool);
         queue.writerCount--;
-        if (!queue.waiting.isEmpty() && hasCapacity(queue)) {
+        if (!queue.waiting.isEmpty() && isBatchDue(queue)) {
             return takeBatch(queue, queue.waiting.getFirst());
         }
         if (queue.writerCount == 0) {
@@ -132,6 +132,11 @@ final class PushBatcher {
 
     private PoolQueue getQueue(PoolId pool) {
         return queues.computeIfAbsent(pool, _ -> new PoolQueue());
+    }
+
+    /** A larger batch would save little more per push, and each of its steps would take longer. */
+    private boolean isBatchDue(PoolQueue queue) {
+        return hasCapacity(queue) || runtime.exceeds(Threshold.WAITING_PUSH_COUNT, queue.waiting.size());
     }
 
     private boolean hasCapacity(PoolQueue queue) {

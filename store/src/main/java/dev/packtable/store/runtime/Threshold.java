@@ -32,6 +32,8 @@ public enum Threshold {
     BATCHED_PUSH_BYTES(256 << 10),
     /** The lone pushes and batches that a process commits to one pool at once. Further pushes wait for a batch. */
     POOL_WRITER_COUNT(2),
+    /** More pushes that wait in one pool start their batch at once. */
+    WAITING_PUSH_COUNT(23),
     /** Workers search a pack of more objects for zlib streams ahead of its reader. */
     SERIAL_SCAN_OBJECT_COUNT(9_999),
     /** A push of more new objects is laid out for depth-1 clones. A smaller one's deltas suit the next fetches. */
