@@ -20,6 +20,7 @@ import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,9 @@ public final class RepositoryBrowser {
     private final History history;
     private final RevWalk walk;
     private final BulkReader bulkReader;
+
+    /** The reader reserves memory for one decoded copy of a commit, however often a response has it. */
+    private final Map<ObjectId, CommitInfo> commitInfos = new HashMap<>();
 
     public RepositoryBrowser(Repository repository, Grant grant) {
         this(repository, repository, new VisibleRefs(repository, grant));
@@ -102,7 +106,8 @@ public final class RepositoryBrowser {
     }
 
     public CommitInfo describeCommit(ObjectId id) throws IOException {
-        return CommitInfo.from(readCommit(id));
+        RevCommit commit = readCommit(id);
+        return commitInfos.computeIfAbsent(commit, _ -> CommitInfo.from(commit));
     }
 
     /** Returns null if the reachable object {@code id} is not a commit. */
@@ -132,13 +137,17 @@ public final class RepositoryBrowser {
         List<Map.Entry<String, TreeEntry>> entries = new ArrayList<>();
         TreeNode directory = null;
         String prefix = "";
+        long pathBytes = 0;
         for (TreeNode file : files.subList(0, Math.min(files.size(), pageSize))) {
             if (file.parent() != directory) {
                 directory = requireNonNull(file.parent());
                 prefix = TreePaths.joinPath(directory.getPath(), "");
-                // The paths of a page can be too long for the heap.
-                reader.reserveWorkingMemory((long) pageSize * (TreeReader.PATH_OVERHEAD_BYTES + prefix.length()));
             }
+            // The paths of a page can be too long for the heap.
+            pathBytes += TreeReader.PATH_OVERHEAD_BYTES
+                    + prefix.length()
+                    + file.name().length();
+            reader.reserveWorkingMemory(pathBytes);
             entries.add(Map.entry(prefix + file.name(), file.entry()));
         }
         return new ListingPage<>(
