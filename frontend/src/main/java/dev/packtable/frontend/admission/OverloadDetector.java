@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Overload starts when the delay is long, and the backlog has grown in proportion to the time for which requests have been
  * late. A burst or a leader election leaves a backlog that shrinks, and clients in a closed loop one that stops growing.
- * Overload ends after two seconds without a late request.
+ * Overload ends after two seconds without a late request, or if refusing does not shrink the backlog: those clients are in a
+ * closed loop that started slowly, and return as soon as they are refused.
  */
 final class OverloadDetector {
     /** The queueing delay at which load shedding holds an overloaded front end. */
@@ -29,12 +30,23 @@ final class OverloadDetector {
     /** Under overload, a few intervals can pass in which no request starts. */
     private static final int MAX_PUNCTUAL_INTERVAL_COUNT = 3;
 
+    /** The intervals over which the backlog is averaged while overloaded. */
+    static final int SHRINK_INTERVAL_COUNT = 8;
+
+    /** An open loop that is taken for a closed one builds its queue again, which may happen only once in this many intervals. */
+    private static final int MIN_INTERVALS_BETWEEN_RETRACTIONS = 100;
+
     private final AtomicLong maxDelayNanos = new AtomicLong();
 
     /** The backlog of each interval since requests became late, the oldest first. */
     private final List<Integer> backlogs = new ArrayList<>();
 
     private int punctualIntervalCount;
+    private long intervalIndex;
+    private int sampleCount;
+    private long nextRetractionIndex;
+    private int shrunkBacklog;
+    private long backlogSum;
     private volatile int remainingIntervalCount;
 
     boolean isOverloaded() {
@@ -61,8 +73,31 @@ final class OverloadDetector {
         if (backlogs.size() > MAX_LATE_INTERVAL_COUNT) {
             backlogs.removeFirst();
         }
-        boolean hasExcess = isOverloaded() ? isLate : delayNanos > MIN_OVERLOAD_DELAY_NANOS && isBacklogGrowing();
-        remainingIntervalCount = hasExcess ? RECOVERY_INTERVAL_COUNT : Math.max(0, remainingIntervalCount - 1);
+        intervalIndex++;
+        if (isOverloaded()) {
+            int remainingCount = isLate ? RECOVERY_INTERVAL_COUNT : remainingIntervalCount - 1;
+            remainingIntervalCount = tryRetractOverload(backlog) ? 0 : remainingCount;
+        } else if (delayNanos > MIN_OVERLOAD_DELAY_NANOS && isBacklogGrowing()) {
+            shrunkBacklog = backlog - (backlog - backlogs.getFirst()) * 2 / 5;
+            backlogSum = 0;
+            sampleCount = 0;
+            remainingIntervalCount = RECOVERY_INTERVAL_COUNT;
+        }
+    }
+
+    private boolean tryRetractOverload(int backlog) {
+        backlogSum += backlog;
+        if (++sampleCount < SHRINK_INTERVAL_COUNT) {
+            return false;
+        }
+        boolean hasShrunk = backlogSum / sampleCount <= shrunkBacklog;
+        backlogSum = 0;
+        sampleCount = 0;
+        if (hasShrunk || intervalIndex < nextRetractionIndex) {
+            return false;
+        }
+        nextRetractionIndex = intervalIndex + MIN_INTERVALS_BETWEEN_RETRACTIONS;
+        return true;
     }
 
     /** A constant excess of arrivals doubles the backlog in the second half of the late intervals, and adds a third in the last quarter. */

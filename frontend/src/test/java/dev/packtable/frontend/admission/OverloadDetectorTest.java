@@ -49,6 +49,28 @@ final class OverloadDetectorTest {
     }
 
     @Test
+    void endsOverloadIfRefusedClientsReturnAtOnce() {
+        runIntervals(OVERLOAD);
+        runIntervals("307:805 510:530 465:770 450:760 660:670 641:690 481:650 523:730");
+
+        assertThat(runIntervals("500:810 900:820 1500:790 ".repeat(100).strip()))
+                .isFalse();
+    }
+
+    @Test
+    void openLoopWhoseBacklogDoesNotShrinkIsNotRetractedAgainSoon() {
+        String shedding =
+                "300:800 ".repeat(OverloadDetector.SHRINK_INTERVAL_COUNT).strip();
+        runIntervals(OVERLOAD + " " + shedding);
+        assertThat(detector.isOverloaded()).isFalse();
+
+        runIntervals("400:1000 500:1300 600:1600 700:1900 800:2200 900:2500");
+        runIntervals("300:2500 ".repeat(80).strip());
+
+        assertThat(detector.isOverloaded()).isTrue();
+    }
+
+    @Test
     void staysOverloadedWhileSheddingHoldsTheTargetDelay() {
         runIntervals(OVERLOAD);
         runIntervals(
