@@ -5,6 +5,7 @@ import dev.packtable.testkit.process.Progress;
 import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Retries refused set-up requests. Measured requests are never retried. */
 public final class Retry {
@@ -20,8 +21,10 @@ public final class Retry {
         for (int attempt = 1; ; attempt++) {
             try {
                 return call.call();
-            } catch (RefusedException e) {
-                if (attempt == MAX_ATTEMPTS || e.getHttpStatus() / 100 == 4) {
+            } catch (RefusedException | SSLHandshakeException e) {
+                // An overloaded front end closes connections before their handshake.
+                if (attempt == MAX_ATTEMPTS
+                        || (e instanceof RefusedException refusal && refusal.getHttpStatus() / 100 == 4)) {
                     throw e;
                 }
                 Progress.log("retrying a refused set-up request: %s", e.toString());
