@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * the pool needs.
  */
 record PeerSelector(long ownSeed, int coreCount, List<Peer> peers) {
-    /** Of a front end's cores, for one pool's request threads. Its network threads, maintenance and clones need the rest. */
-    private static final double MAX_POOL_SHARE = 0.25;
+    /** Of a front end's cores, for one pool's request threads. Its network threads, compiler, maintenance and clones need the rest. */
+    private static final double MAX_POOL_SHARE = 0.125;
 
     /** Forwarding must spare the other front ends at least this many cache misses for each one that remains. */
     private static final int MIN_CONCENTRATION = 4;

@@ -8,8 +8,7 @@ final class PoolLoad {
     private static final long INITIAL_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** A rare large pack says little about the next request. */
-    private static final long MAX_COST_NANOS =
-            TimeUnit.MILLISECONDS.toNanos(RequestForwarder.FORWARDS_CLONES ? 5_000 : 200);
+    private static final long MAX_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int COST_SAMPLE_COUNT = 32;
 

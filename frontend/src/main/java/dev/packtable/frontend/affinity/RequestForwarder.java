@@ -42,9 +42,6 @@ public final class RequestForwarder {
     /** The receiver's secret, a space and the pool's ID. */
     private static final AsciiString FORWARD_HEADER = AsciiString.cached("packtable-forward");
 
-    /** Off, since a relayed clone crosses two front ends. It makes their caches add up. See journal/affinity.md. */
-    static final boolean FORWARDS_CLONES = Boolean.getBoolean("packtable.forwardClones");
-
     private static final int MAX_BODY_BYTES = 256 << 10;
 
     /** A flush packet, with which git tests its credentials. */
@@ -159,8 +156,7 @@ public final class RequestForwarder {
     /** A poll needs nothing that is worth caching, and relaying a clone costs more than reading it from storage. */
     private static boolean hasHaves(LocalHandler handler, byte[] body) throws IOException {
         try (InputStream input = handler.decodeBody(new ByteArrayInputStream(body))) {
-            return new String(input.readNBytes(MAX_INSPECTED_BYTES), ISO_8859_1)
-                    .contains(FORWARDS_CLONES ? "want " : "have ");
+            return new String(input.readNBytes(MAX_INSPECTED_BYTES), ISO_8859_1).contains("have ");
         }
     }
 

@@ -32,12 +32,12 @@ final class PeerSelectorTest {
 
     @Test
     void busierPoolAddsFrontEndsUntilEachServesItsOwn() {
-        Set<Peer> few = collectSelected(1.2 / ZONE_SIZE);
-        Set<Peer> more = collectSelected(4.2 / ZONE_SIZE);
+        Set<Peer> few = collectSelected(0.6 / ZONE_SIZE);
+        Set<Peer> more = collectSelected(2.1 / ZONE_SIZE);
 
         assertThat(few).hasSize(3);
         assertThat(more).hasSize(9).containsAll(few);
-        assertThat(collectSelected(6.0 / ZONE_SIZE)).containsExactly(zone.getFirst());
+        assertThat(collectSelected(3.0 / ZONE_SIZE)).containsExactly(zone.getFirst());
     }
 
     @Test
