@@ -56,3 +56,9 @@ per GB, three quarters of what the front end beside it spends, so it takes much 
 - The fleet is not aged, has no node down, and runs no sample through `git index-pack`. `run --scenarios mix,sample-packs` does those on one machine.
 - The clients of `run` use the JDK's TLS, which can resume sessions. That would make a connection cheaper for the server than stock git's is.
 - An agent's late threads are reported as a client limit even when the cause is its front end's use of the same cores.
+
+## The questions for 0.4.0
+
+Do group commit and parallel compaction reach 15,000 pushes a second, and the busy repository's limits, on 128 server cores? One machine has 32.
+That needs 8 storage nodes and 24 front ends of 4 cores, and 6 drivers. And what rate of the mix does the fleet of 250 machines now sustain, at
+what CPU per unit? Its front ends are mostly cold and lightly loaded, which no smaller cluster reproduces.
