@@ -67,9 +67,13 @@ one test, because of [a race in the SSH server](ssh-exit-status.md) that is now 
 - A planted variable `unusedCount` passed lint, because Error Prone exempts that prefix. With another name it failed, as did a
   planted format error and test failure. SIGINT, SIGTERM and SIGHUP left none of up to 72 processes.
 
+## Five runs in a row
+
+6f602187 passed in 212, 258, 432, 396 and 441 s on 32 cores. Other builds and load tests shared the machine from the second run on, at load averages of up to 200.
+An earlier series ended at its third run, when another process rebuilt that checkout and deleted its classes.
+
 ## Next steps
 
-- Repeat the five runs.
 - Shorten `ChaosTest` and split `ClusterLifecycleTest`. Both start many JVMs. A class data sharing archive might help, but it needs
   jars instead of class directories.
 - Lint the modules independently, against the classes of `compile`, once lint is the longest job.
