@@ -66,6 +66,11 @@ public final class Graph {
                         () -> loader.readNodes(IntList.of(number)).getFirst());
     }
 
+    /** Caches a node that the caller has just published. */
+    public void cacheNode(GraphNode node) {
+        var _ = loader.computeIfAbsent(new NodeKey(loader.getPoolId(), node.getNumber()), () -> node);
+    }
+
     /** Returns the nodes of commits and tags in order, with one batch for those that are not cached. */
     public List<GraphNode> getNodes(IntList numbers) {
         List<NodeKey> storedKeys = numbers.intStream()

@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.format.CollisionDetector;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.ObjectLoader;
@@ -12,6 +13,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The new objects of a push with their numbers. They may not be stored yet. */
 record NewObjects(PackIndex packIndex, NumberedHistory history, SegmentContent content) {
+    private static final int MAX_CACHED_NODE_COUNT = 4;
+
     boolean isSmall() {
         return !content.pack()
                 .getRuntime()
@@ -50,9 +53,10 @@ record NewObjects(PackIndex packIndex, NumberedHistory history, SegmentContent c
         return ids;
     }
 
-    /** Caches the numbers once they are published, since the next push to the same branch will look them up. */
-    void cacheNumbers(ObjectLoader loader) {
+    /** Caches the numbers and the newest graph nodes once they are published, since the next push to the same branch will look them up. */
+    void addToCaches(ObjectLoader loader) {
         if (isSmall()) {
+            content.nodes().reversed().stream().limit(MAX_CACHED_NODE_COUNT).forEach(new Graph(loader)::cacheNode);
             content.storedEntries().stream()
                     .forEach(entry -> loader.cacheNumber(content.pack().getId(entry), history.getObject(entry)));
         }

@@ -135,7 +135,7 @@ record PushAttempt(
     }
 
     private Result finishCommitted(CommandSet commands, StagedPush push) {
-        push.newObjects().ifPresent(objects -> objects.cacheNumbers(snapshot.getLoader()));
+        push.newObjects().ifPresent(objects -> objects.addToCaches(snapshot.getLoader()));
         return new Finished(new PushOutcome(commands.getResults(), snapshot.state(), push.hasDroppedHistory()));
     }
 

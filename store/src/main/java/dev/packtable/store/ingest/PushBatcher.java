@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.StoreServices;
@@ -79,7 +80,7 @@ final class PushBatcher {
         if (push.entries.getPayloadBytes() <= MAX_UNRESERVED_BYTES) {
             RequestContext.startCommitWait();
         }
-        RequestContext.callAsRoundTrip(() -> {
+        RequestCpu.callWithoutCpuPermit(() -> RequestContext.callAsRoundTrip(() -> {
             if (!Tasks.join(runtime, push.turn, MAX_QUEUE_TIME)) {
                 assignBatch(takeBatchIfWaiting(pool, push));
                 Tasks.join(runtime, push.turn);
@@ -87,7 +88,7 @@ final class PushBatcher {
             startBatch(pool, push.turn.resultNow());
             Tasks.join(runtime, push.result);
             return true;
-        });
+        }));
         BatchedPush.Result result = Tasks.getResult(runtime, push.result);
         for (int count = 1; count < result.roundTripCount(); count++) {
             RequestContext.callAsRoundTrip(() -> true);

@@ -1,5 +1,6 @@
 package dev.packtable.store.layout;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.ProgressListener;
@@ -37,6 +38,8 @@ public final class DeltaSearch {
 
     /** A larger object is compared only with files of the same name, since a failed comparison reads half of it. */
     private static final int MAX_UNRELATED_OBJECT_BYTES = 64 << 10;
+
+    private static final int MIN_INCOMPRESSIBLE_BYTES = 512;
 
     /** A delta on a base of this depth counts as twice its size. */
     private static final double DOUBLE_COST_DEPTH = 50;
@@ -180,6 +183,7 @@ public final class DeltaSearch {
             candidates.add(pack.getBaseKey(entry));
         }
         long partitionKey = computePartitionKey(entry);
+        boolean isComparedWithAny = pack.getObjectSize(entry) <= MAX_UNRELATED_OBJECT_BYTES && !isIncompressible(entry);
         long windowBytes = 0;
         for (int i = position - 1;
                 i >= Math.max(0, position - WINDOW_SIZE)
@@ -187,11 +191,19 @@ public final class DeltaSearch {
                         && computePartitionKey(order[i]) == partitionKey;
                 i--) {
             windowBytes += pack.getObjectSize(order[i]);
-            if (pack.getObjectSize(entry) <= MAX_UNRELATED_OBJECT_BYTES || paths.hasSameName(entry, order[i])) {
+            if (isComparedWithAny || paths.hasSameName(entry, order[i])) {
                 candidates.add(order[i]);
             }
         }
         return candidates;
+    }
+
+    /** Encrypted or compressed files share no ranges with files of other names. zlib enlarges short text too. */
+    private boolean isIncompressible(int entry) {
+        return pack.getBaseKey(entry) == NO_BASE
+                && pack.getType(entry) == OBJ_BLOB
+                && pack.getObjectSize(entry) >= MIN_INCOMPRESSIBLE_BYTES
+                && pack.getEntry(entry).payload().deflated().remaining() >= pack.getObjectSize(entry);
     }
 
     private Choice findBestChoice(int entry, IntList candidates, Choice initial) {
