@@ -5,8 +5,7 @@ import java.util.regex.Pattern;
 /** A validated name of two or more levels, such as {@code owner/name} or {@code group/team/app}. Case-sensitive. */
 public record RepositoryName(String value) {
     private static final int MAX_LENGTH = 255;
-    private static final String LEVEL = "(?!\\.{1,2}(/|$))[A-Za-z0-9_.][A-Za-z0-9_.-]{0,99}";
-    private static final Pattern SYNTAX = Pattern.compile(LEVEL + "(/" + LEVEL + ")+");
+    private static final int MAX_LEVEL_LENGTH = 100;
 
     /** The Git URL of such a name would be a URL of the REST API. */
     private static final String RESERVED_PREFIX = "api/v1/";
@@ -17,7 +16,7 @@ public record RepositoryName(String value) {
     private static final Pattern STAGING_SYNTAX = Pattern.compile(STAGING_PREFIX + "[0-9a-f-]{36}\\.[0-9a-f-]{36}");
 
     public RepositoryName {
-        if (value.length() > MAX_LENGTH || !SYNTAX.matcher(value).matches() || value.endsWith(".git")) {
+        if (value.length() > MAX_LENGTH || !hasValidLevels(value) || value.endsWith(".git")) {
             throw new InvalidRequestException("a repository name must be OWNER/NAME or have more levels, with at most "
                     + MAX_LENGTH + " characters and no .git suffix; each level has 1 to 100 letters, digits, '.', '_'"
                     + " or '-', and does not start with '-'");
@@ -25,6 +24,30 @@ public record RepositoryName(String value) {
         if (value.startsWith(RESERVED_PREFIX)) {
             throw new InvalidRequestException("a repository name must not start with " + RESERVED_PREFIX);
         }
+    }
+
+    /** A request validates its name several times, which with a regular expression took 1.5% of a push's CPU time. */
+    private static boolean hasValidLevels(String value) {
+        int levelCount = 0;
+        for (int start = 0, end; start <= value.length(); start = end + 1, levelCount++) {
+            end = start;
+            while (end < value.length() && isLevelCharacter(value.charAt(end))) {
+                end++;
+            }
+            int length = end - start;
+            if (length == 0
+                    || length > MAX_LEVEL_LENGTH
+                    || (end < value.length() && value.charAt(end) != '/')
+                    || value.charAt(start) == '-'
+                    || value.regionMatches(start, "..", 0, length)) {
+                return false;
+            }
+        }
+        return levelCount >= 2;
+    }
+
+    private static boolean isLevelCharacter(char character) {
+        return (character < 128 && Character.isLetterOrDigit(character)) || "_.-".indexOf(character) >= 0;
     }
 
     /** Parses a name that a repository is about to get. Only an existing name can have a level that ends in .git. */
