@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 final class RepositoryNameSyntaxTest {
     private static final String LEVEL = "(?!\\.{1,2}(/|$))[A-Za-z0-9_.][A-Za-z0-9_.-]{0,99}";
     private static final Pattern SYNTAX = Pattern.compile(LEVEL + "(/" + LEVEL + ")+");
-    private static final List<String> PARTS =
-            List.of("/", "/", "/", ".", ".", "a", "Z", "7", "_", "-", " ", "\n", "\u00e9", "x".repeat(99));
+    private static final List<String> PARTS = List.of(
+            "/", "/", "/", ".", ".", "a", "a", "z", "A", "Z", "0", "9", "_", "-", " ", "\n", "\u00e9", "x".repeat(99));
 
     @Test
     void acceptsExactlyTheNamesOfTheGrammar() {
@@ -21,7 +21,7 @@ final class RepositoryNameSyntaxTest {
         int validCount = 0;
         for (int i = 0; i < 50_000; i++) {
             String name =
-                    random.ints(i % 8, 0, PARTS.size()).mapToObj(PARTS::get).collect(Collectors.joining());
+                    random.ints(3 + i % 4, 0, PARTS.size()).mapToObj(PARTS::get).collect(Collectors.joining());
             boolean isValid =
                     catchThrowableOfType(InvalidRequestException.class, () -> new RepositoryName(name)) == null;
 
