@@ -59,16 +59,26 @@ public final class ObjectIndex {
      * subject to the same test, so it cannot be stale.
      */
     public Map<ObjectId, NumberedObject> find(PoolId pool, Collection<ObjectId> ids, IntPredicate isValid) {
-        return find(pool, ids, isValid, /* needsQuorum= */ true);
+        // A valid cell is an answer wherever it comes from. Only absence needs a quorum.
+        return find(pool, ids, isValid, List.of(table::readRowsFromAny, table::readRows));
     }
 
     /** Like {@link #find}, with one round trip. If the replica that answers is behind, any object can be missing. */
     public Map<ObjectId, NumberedObject> findOnAnyReplica(PoolId pool, Collection<ObjectId> ids, IntPredicate isValid) {
-        return find(pool, ids, isValid, /* needsQuorum= */ false);
+        return find(pool, ids, isValid, List.of(table::readRowsFromAny));
     }
 
+    /** Like {@link #find}, with one round trip to a quorum. For IDs of which some are often absent. */
+    public Map<ObjectId, NumberedObject> findOnQuorum(PoolId pool, Collection<ObjectId> ids, IntPredicate isValid) {
+        return find(pool, ids, isValid, List.of(table::readRows));
+    }
+
+    /** Each of {@code rowReaders} gets the IDs that the earlier ones have not found. */
     private Map<ObjectId, NumberedObject> find(
-            PoolId pool, Collection<ObjectId> ids, IntPredicate isValid, boolean needsQuorum) {
+            PoolId pool,
+            Collection<ObjectId> ids,
+            IntPredicate isValid,
+            List<Function<List<ByteString>, List<List<Cell>>>> rowReaders) {
         Map<ObjectId, NumberedObject> found = new ConcurrentHashMap<>();
         Set<ObjectId> uncached = new HashSet<>();
         for (ObjectId id : ids) {
@@ -81,13 +91,13 @@ public final class ObjectIndex {
         }
         List<ObjectId> sortedIds = uncached.stream().sorted().toList();
         Parallel.forEachBatch(runtime, sortedIds.size(), BATCH_SIZE, (start, end) -> {
-            List<ObjectId> batch = sortedIds.subList(start, end);
-            // A valid cell is an answer wherever it comes from. Only absence needs a quorum.
-            collectValid(pool, batch, table::readRowsFromAny, isValid, found);
-            List<ObjectId> missingIds =
-                    batch.stream().filter(id -> !found.containsKey(id)).toList();
-            if (needsQuorum && !missingIds.isEmpty()) {
-                collectValid(pool, missingIds, table::readRows, isValid, found);
+            for (var rowReader : rowReaders) {
+                List<ObjectId> missingIds = sortedIds.subList(start, end).stream()
+                        .filter(id -> !found.containsKey(id))
+                        .toList();
+                if (!missingIds.isEmpty()) {
+                    collectValid(pool, missingIds, rowReader, isValid, found);
+                }
             }
         });
         return found;

@@ -10,7 +10,6 @@ import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.StoreServices;
-import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -105,13 +104,10 @@ public final class Maintenance {
         scheduleCompaction(state.getLoader());
         MemberId id = state.getId();
         overlayMerger.onPush(state, hasDroppedHistory);
-        if (runtime.getRandom().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0) {
-            scheduleAutomatic(
-                    "archive ref log",
-                    id,
-                    LOG_ARCHIVE_DELAY,
-                    () -> RepositoryState.read(services, id)
-                            .ifPresent(current -> RefLog.read(current).archiveCells(services)));
+        if (options.isMaintenanceAutomatic()
+                && runtime.getRandom().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0
+                && !overlayMerger.isInSeries(state)) {
+            overlayMerger.scheduleArchive(id, LOG_ARCHIVE_DELAY);
         }
         if (hasDroppedHistory) {
             scheduleGarbageCollection(id.pool());

@@ -6,6 +6,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.LargeLayerMerge;
 import dev.packtable.store.refs.MergeMark;
+import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
@@ -42,13 +43,23 @@ final class OverlayMerger {
     private static final Duration SERIES_IDLE_TIMEOUT = Duration.ofSeconds(3);
 
     /** After this time without a merge, the process that ran the series has probably failed. */
-    private static final Duration SERIES_TAKEOVER_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration SERIES_TAKEOVER_TIMEOUT = Duration.ofSeconds(15);
+
+    /**
+     * Thousands of writers make each push slow, but a merge does not shrink an overlay that has mostly their refs. So merges of an overlay
+     * within these sizes are further apart.
+     */
+    private static final int MIN_HOT_OVERLAY_SIZE = 1024;
+
+    private static final int MAX_HOT_OVERLAY_SIZE = 16_384;
+    private static final Duration HOT_MERGE_INTERVAL = Duration.ofSeconds(5);
 
     private final StoreServices services;
     private final StoreRuntime runtime;
     private final BackgroundTasks tasks;
     private final boolean isAutomatic;
     private final Set<MemberId> mergingMembers = ConcurrentHashMap.newKeySet();
+    private final Set<MemberId> archivingMembers = ConcurrentHashMap.newKeySet();
     private final Set<MemberId> layerMergingMembers = ConcurrentHashMap.newKeySet();
 
     OverlayMerger(StoreServices services, BackgroundTasks tasks, boolean isAutomatic) {
@@ -104,8 +115,10 @@ final class OverlayMerger {
         return Duration.ofMillis(runtime.getThreshold(Threshold.OVERLAY_MERGE_INTERVAL_MILLIS));
     }
 
-    private boolean isInSeries(RepositoryState state) {
-        return state.isBusy() && hasMarkWithin(state, SERIES_TAKEOVER_TIMEOUT);
+    /** Returns whether some process is merging the overlay of {@code state} again and again, and archiving its ref log. */
+    boolean isInSeries(RepositoryState state) {
+        return state.findMergeMark().filter(MergeMark::isOverlapping).isPresent()
+                && hasMarkWithin(state, SERIES_TAKEOVER_TIMEOUT);
     }
 
     private boolean hasMarkWithin(RepositoryState state, Duration maxAge) {
@@ -138,11 +151,35 @@ final class OverlayMerger {
                         .filter(current -> current.findMergeMark().stream()
                                 .allMatch(mark -> mark.record().getMergedVersion() == mergedVersion))
                         .ifPresent(current -> {
-                            boolean isDue = isOverlayFull(current) || !hasMarkWithin(current, SERIES_IDLE_TIMEOUT);
-                            if (!isDue || tryMerge(id, () -> Optional.of(current)) != Outcome.PUBLISHED) {
+                            scheduleArchive(id, Duration.ZERO);
+                            if (!isNextMergeDue(current)
+                                    || tryMerge(id, () -> Optional.of(current)) != Outcome.PUBLISHED) {
                                 scheduleNextOfSeries(id, mergedVersion);
                             }
                         }));
+    }
+
+    private boolean isNextMergeDue(RepositoryState state) {
+        if (!isOverlayFull(state)) {
+            return !hasMarkWithin(state, SERIES_IDLE_TIMEOUT);
+        }
+        return state.getOverlaySize() < MIN_HOT_OVERLAY_SIZE
+                || state.getOverlaySize() > MAX_HOT_OVERLAY_SIZE
+                || !hasMarkWithin(state, HOT_MERGE_INTERVAL);
+    }
+
+    /** Moves the cells of the ref log into pages after {@code delay}, unless this process is doing so then. */
+    void scheduleArchive(MemberId id, Duration delay) {
+        tasks.schedule("archive ref log", id, delay, () -> {
+            if (archivingMembers.add(id)) {
+                try {
+                    RepositoryState.read(services, id)
+                            .ifPresent(current -> RefLog.read(current).archiveCells(services));
+                } finally {
+                    archivingMembers.remove(id);
+                }
+            }
+        });
     }
 
     /** Returns false if this process is already merging the overlay of {@code id}. */
@@ -177,7 +214,8 @@ final class OverlayMerger {
         if (!isAutomatic || !services.metadata().isEnabled(ClusterVersion.V4) || !isOverlayFull(base)) {
             return staged.addTo(write).tryCommit();
         }
-        if (!hasMarkWithin(base, SERIES_TAKEOVER_TIMEOUT)) {
+        // Under overload a merge can be late, and must not make every push retry then.
+        if (!base.isBusy() && !hasMarkWithin(base, SERIES_TAKEOVER_TIMEOUT)) {
             return staged.addWithFirstMark(write).tryCommit();
         }
         if (!staged.addWithNextMark(write).tryCommit()) {

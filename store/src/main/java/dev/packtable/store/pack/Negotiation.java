@@ -21,15 +21,15 @@ public final class Negotiation {
     private Negotiation() {}
 
     /**
-     * Returns haves that the repository reaches, and loads what the rest of the fetch needs. A missed have only makes the pack
-     * larger, so absence is confirmed only if none was found, when the pack would have the whole history.
+     * Returns haves that the repository reaches, and loads what the rest of the fetch needs. It can miss one that GC has
+     * removed during the request, unless it finds none, when the pack would have the whole history.
      */
     public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
         Set<ObjectId> common = new HashSet<>();
         state.startTransfer(
                 HeaderExtent.TIP_NODES,
                 () -> common.addAll(state.getLoader()
-                        .findSomeNumbers(haves, state::isReachable)
+                        .findNumbersOnQuorum(haves, state::isReachable)
                         .keySet()));
         return common.isEmpty() ? state.findReachable(haves).keySet() : common;
     }

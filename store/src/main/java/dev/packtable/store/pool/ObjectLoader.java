@@ -457,6 +457,11 @@ public final class ObjectLoader implements DeltaSource {
         return services.index().findOnAnyReplica(getPoolId(), ids, isValid);
     }
 
+    /** Like {@link #findNumbers}, with one round trip even if some of {@code ids} are absent. */
+    public Map<ObjectId, NumberedObject> findNumbersOnQuorum(Collection<ObjectId> ids, IntPredicate isValid) {
+        return services.index().findOnQuorum(getPoolId(), ids, isValid);
+    }
+
     /** Like {@link #findNumbers}, for all IDs that start with {@code prefix}. */
     public Map<ObjectId, NumberedObject> findNumbersByPrefix(AbbreviatedObjectId prefix, IntPredicate isValid) {
         return services.index().findByPrefix(getPoolId(), prefix, isValid);

@@ -27,6 +27,7 @@ record RepositoryCells(
         OverlayRefs overlay,
         @Nullable MergeMark mark) {
     private static final int HEAP_BYTES_PER_RECORD_BYTE = 5;
+    private static final int MAX_IDLE_OVERLAY_SIZE = 256;
 
     /** Selects the cells of {@code member} that {@code known} lacks. */
     static List<RangeQuery> createQueries(long member, @Nullable RepositoryCells known) {
@@ -68,9 +69,9 @@ record RepositoryCells(
         });
     }
 
-    /** Returns whether pushes are so frequent that the merges of the overlay overlap. */
+    /** Returns whether pushes are so frequent that the merges of the overlay overlap, or fall behind. */
     boolean isBusy() {
-        return mark != null && mark.isOverlapping();
+        return mark != null && (mark.isOverlapping() || overlay.getSize() > MAX_IDLE_OVERLAY_SIZE);
     }
 
     int getHeapBytes() {

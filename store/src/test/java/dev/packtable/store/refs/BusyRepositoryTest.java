@@ -10,15 +10,21 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.Tables;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Cell;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.RangeQuery;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -247,6 +253,33 @@ class BusyRepositoryTest {
                 .computeReachable(
                         List.of(state.getRefs().find(MAIN).orElseThrow().getTarget()));
         assertThat(state.getLoader().selectEntries(defaultBranch)).hasSizeLessThan(6);
+    }
+
+    @Test
+    void newestHaveIsCommonAlthoughOneReplicaLacksIt() throws IOException {
+        ObjectId next = fixture.history.createCommit(Map.of("a", "next"), base);
+        fixture.push(UPSTREAM, MAIN, next);
+        ContentTable laggingIndex = (ContentTable) Proxy.newProxyInstance(
+                ContentTable.class.getClassLoader(), new Class<?>[] {ContentTable.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("readRowsFromAny")) {
+                        return method.invoke(fixture.objectIndex, arguments);
+                    }
+                    return ((List<?>) method.invoke(fixture.objectIndex, arguments))
+                            .stream()
+                                    .map(row -> ((List<?>) row)
+                                            .stream()
+                                                    .filter(cell -> !((Cell) cell)
+                                                            .key()
+                                                            .row()
+                                                            .endsWith(Codecs.encodeId(next)))
+                                                    .toList())
+                                    .toList();
+                });
+
+        try (var store = fixture.createStore(
+                new Tables(fixture.chunks, laggingIndex, fixture.tables.metadata()), false, ObjectHasher.SHA_1)) {
+            assertThat(store.open(UPSTREAM).findCommon(List.of(next, base))).containsExactlyInAnyOrder(next, base);
+        }
     }
 
     private void assertCachedStateIsCurrent() {
