@@ -17,6 +17,7 @@ public record CommitLister(RepositoryBrowser browser, String author) {
     public ListingPage<CommitInfo> listCommits(Stream<ObjectId> ids, int position, int pageSize) throws IOException {
         Iterator<ObjectId> remaining = ids.skip(position).iterator();
         List<CommitInfo> commits = new ArrayList<>();
+        LiteralSearch authorSearch = new LiteralSearch(author);
         int nextPosition = position;
         for (int batchSize = pageSize + 1; remaining.hasNext(); batchSize = Math.min(MAX_BATCH_SIZE, 2 * batchSize)) {
             List<ObjectId> batch = new ArrayList<>();
@@ -25,7 +26,7 @@ public record CommitLister(RepositoryBrowser browser, String author) {
             }
             browser.prefetchObjects(batch.stream());
             for (ObjectId id : batch) {
-                if (author.isEmpty() || LiteralSearch.containsLiteral(readAuthor(id), author)) {
+                if (author.isEmpty() || authorSearch.occursIn(readAuthor(id))) {
                     if (commits.size() == pageSize) {
                         return new ListingPage<>(commits, Integer.toString(nextPosition));
                     }

@@ -28,7 +28,7 @@ public final class GrepPattern {
         boolean visitLine(int start, int end);
     }
 
-    private final List<String> literals = new ArrayList<>();
+    private final List<LiteralSearch> literals = new ArrayList<>();
     private final List<byte[]> literalBytes = new ArrayList<>();
 
     /** Empty if each line with a literal matches. */
@@ -58,7 +58,7 @@ public final class GrepPattern {
         }
         for (String literal : required) {
             literalBytes.add(literal.getBytes(ISO_8859_1));
-            literals.add(toSearchText(literalBytes.getLast(), literal.length()));
+            literals.add(new LiteralSearch(toSearchText(literalBytes.getLast(), literal.length())));
         }
     }
 
@@ -93,7 +93,7 @@ public final class GrepPattern {
         int first = text.length();
         for (int i = 0; i < offsets.length; i++) {
             if (offsets[i] < start) {
-                offsets[i] = LiteralSearch.findOffset(text, literals.get(i), start);
+                offsets[i] = literals.get(i).findOffset(text, start);
             }
             first = Math.min(first, offsets[i]);
         }
