@@ -8,6 +8,7 @@ import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
+import dev.packtable.store.format.TreeChanges;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.fsck.Defect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -112,12 +113,10 @@ final class TreeDiffer {
         if (key == DeltaSource.NO_BASE || parentTreeKeys.contains(key)) {
             return;
         }
-        List<TreeCursor> parents = openParentTrees(parentTreeKeys);
-        reconstructedParents.forEach(parent -> parents.add(new TreeCursor(parent)));
-        for (TreeCursor cursor = new TreeCursor(readTree(key)); cursor.hasEntry(); cursor.advance()) {
-            if (skipIfInherited(cursor, parents)) {
-                continue;
-            }
+        List<byte[]> parents = readParentTrees(parentTreeKeys);
+        parents.addAll(reconstructedParents);
+        for (TreeChanges changes = new TreeChanges(readTree(key), parents); changes.advance(); ) {
+            TreeCursor cursor = changes.getEntry();
             for (Defect defect : reservedEntries.findDefects(cursor)) {
                 defects.forObject(OBJ_TREE, references.getId(tree)).accept(defect);
             }
@@ -125,7 +124,7 @@ final class TreeDiffer {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
                 introduced.add(child);
                 if (cursor.isTree() && !subtrees.containsKey(child)) {
-                    subtrees.put(child, createSubtree(child, cursor, parents));
+                    subtrees.put(child, createSubtree(child, changes));
                 }
                 reserveMemory(introduced.size(), subtrees.size());
             }
@@ -138,14 +137,14 @@ final class TreeDiffer {
         return content;
     }
 
-    private List<TreeCursor> openParentTrees(IntList keys) {
-        List<TreeCursor> parents = new ArrayList<>(keys.size());
+    private List<byte[]> readParentTrees(IntList keys) {
+        List<byte[]> parents = new ArrayList<>(keys.size());
         int totalBytes = 0;
         for (int i = 0; i < keys.size() && totalBytes < MAX_PARENT_TREE_BYTES; i++) {
             if (keys.getInt(i) != DeltaSource.NO_BASE) {
                 byte[] tree = readTree(keys.getInt(i));
                 totalBytes += tree.length;
-                parents.add(new TreeCursor(tree));
+                parents.add(tree);
             }
         }
         return parents;
@@ -163,29 +162,14 @@ final class TreeDiffer {
         }
     }
 
-    /** Returns whether a parent has the same entry as {@code cursor}, and moves that parent past it. */
-    private static boolean skipIfInherited(TreeCursor cursor, List<TreeCursor> parents) {
-        for (int i = 0; i < parents.size(); i++) {
-            TreeCursor parent = parents.get(i);
-            if (parent.hasSameEntry(cursor) || (parent.seekTo(cursor) && parent.hasSameEntry(cursor))) {
-                parent.advance();
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private Subtree createSubtree(int handle, TreeCursor cursor, List<TreeCursor> parents) {
-        Subtree subtree = new Subtree(handle, new IntArrayList(parents.size()), new ArrayList<>());
-        for (TreeCursor parent : parents) {
-            if (parent.seekTo(cursor) && parent.isTree()) {
-                ObjectId id = parent.getId();
-                byte[] reconstructed = previousTrees.findTree(id, handle);
-                if (reconstructed != null && !id.equals(cursor.getId())) {
-                    subtree.reconstructedParents().add(reconstructed);
-                } else {
-                    subtree.parentHandles().add(references.getHandle(id, OBJ_TREE));
-                }
+    private Subtree createSubtree(int handle, TreeChanges changes) {
+        Subtree subtree = new Subtree(handle, new IntArrayList(1), new ArrayList<>());
+        for (ObjectId id : changes.listPreviousIds()) {
+            byte[] reconstructed = previousTrees.findTree(id, handle);
+            if (reconstructed != null && !id.equals(changes.getEntry().getId())) {
+                subtree.reconstructedParents().add(reconstructed);
+            } else {
+                subtree.parentHandles().add(references.getHandle(id, OBJ_TREE));
             }
         }
         return subtree;

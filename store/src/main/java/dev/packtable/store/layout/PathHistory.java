@@ -4,6 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.TreeChanges;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.ObjectIndex;
@@ -212,13 +213,10 @@ final class PathHistory {
     }
 
     private void visitChildren(int tree, ContentReader reader, IntList subtrees, Int2ObjectMap<ObjectId> externalIds) {
-        TreeCursor previous =
-                new TreeCursor(previousKeys[tree] == NO_BASE ? new byte[0] : reader.readBytes(previousKeys[tree]));
-        for (TreeCursor cursor = new TreeCursor(reader.readBytes(tree)); cursor.hasEntry(); cursor.advance()) {
-            if (previous.hasSameEntry(cursor) || (previous.seekTo(cursor) && previous.hasSameEntry(cursor))) {
-                previous.advance();
-                continue;
-            }
+        List<byte[]> previous =
+                previousKeys[tree] == NO_BASE ? List.of() : List.of(reader.readBytes(previousKeys[tree]));
+        for (TreeChanges changes = new TreeChanges(reader.readBytes(tree), previous); changes.advance(); ) {
+            TreeCursor cursor = changes.getEntry();
             int child = cursor.isGitlink() ? NO_BASE : findEntry(getGroup(tree), cursor.getId());
             if (!tryVisit(child)) {
                 continue;
@@ -228,8 +226,10 @@ final class PathHistory {
             if (cursor.isTree()) {
                 subtrees.add(child);
             }
-            if (previous.seekTo(cursor) && !previous.isGitlink() && !pack.hasId(child, previous.getId())) {
-                setPreviousVersion(child, previous.getId(), externalIds);
+            for (ObjectId id : changes.listPreviousIds()) {
+                if (!pack.hasId(child, id)) {
+                    setPreviousVersion(child, id, externalIds);
+                }
             }
         }
     }
