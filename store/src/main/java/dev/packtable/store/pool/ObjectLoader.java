@@ -370,6 +370,19 @@ public final class ObjectLoader implements DeltaSource {
         }
     }
 
+    /** Like {@link #loadTreeIndex}, and also loads the chunks of those trees, if they are few. */
+    public void loadTreeChunks() {
+        loadTreeIndex();
+        List<ChunkAddress> missing = tips.tables().values().stream()
+                .flatMap(table -> table.getTreeChunks().stream())
+                .filter(address -> !isChunkCached(address))
+                .toList();
+        if (missing.stream().mapToLong(ChunkAddress::size).sum()
+                <= 2 * getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES)) {
+            readChunks(missing);
+        }
+    }
+
     /** Like {@link #loadTipIndex()} for trees of any size that the cache can hold, and also loads their chunks. For a walk of whole trees. */
     public void loadTipTrees() {
         long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);

@@ -65,7 +65,12 @@ public final class LocalIndexTable {
                 + locationsByNumber.size() * (ObjectInfo.BYTES + HASH_BYTES_PER_ROW);
     }
 
-    /** Returns the data chunks that hold a tree, but only to the first caller, which loads them for the process. */
+    /** Returns the data chunks that hold a tree. */
+    public List<ChunkAddress> getTreeChunks() {
+        return treeChunks;
+    }
+
+    /** Like {@link #getTreeChunks}, but returns them only to the first caller, which loads them for the process. */
     public List<ChunkAddress> claimTreeChunks() {
         return areTreeChunksClaimed.getAndSet(true) ? List.of() : treeChunks;
     }
