@@ -75,7 +75,7 @@ record PackIngester(
         // Without bases, all the trees that the push replaces are found by ID.
         state.startTransfer(
                 ids.isEmpty() || prefetch.needsTrees() ? HeaderExtent.PAGES : HeaderExtent.OUTLINE,
-                ids.isEmpty() ? loader::loadTreeIndex : loader::loadCachedTipIndex,
+                ids.isEmpty() ? loader::loadTreeIndex : loader::loadTipIndexIfWarm,
                 () -> bases.putAll(state.findReachable(ids)));
         return new BaseLookup(state, bases);
     }

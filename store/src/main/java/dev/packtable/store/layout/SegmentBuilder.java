@@ -76,7 +76,9 @@ public final class SegmentBuilder {
                 loader,
                 chunks,
                 content.storedEntries().cardinality(),
-                Threshold.EMBEDDED_OBJECT_COUNT);
+                content.encoding().origin() == EntryEncoding.Origin.INPUT_SEGMENTS
+                        ? Threshold.EMBEDDED_COMPACTED_OBJECT_COUNT
+                        : Threshold.EMBEDDED_OBJECT_COUNT);
         appendEntries(loader, writer, content, progress);
         return finishSegment(chunks, writer, content.nodes(), content.superseded());
     }
@@ -84,7 +86,7 @@ public final class SegmentBuilder {
     /** Starts a segment for {@link #appendEntries} and {@link #finishSegment}. */
     public static SegmentWriter createWriter(
             PoolMetadata metadata, ScratchSpace scratch, ObjectLoader loader, ChunkWriter chunks, int maxObjectCount) {
-        return createWriter(metadata, scratch, loader, chunks, maxObjectCount, Threshold.EMBEDDED_BATCH_OBJECT_COUNT);
+        return createWriter(metadata, scratch, loader, chunks, maxObjectCount, Threshold.EMBEDDED_OBJECT_COUNT);
     }
 
     private static SegmentWriter createWriter(

@@ -30,12 +30,14 @@ final class InitialHeaders {
     }
 
     /** Returns whether any header is missing. If not, the previous selection stays. */
-    boolean selectHeaders(int layoutGroup, HeaderExtent extent) {
-        boolean isCold = isCold(extent);
+    boolean selectHeaders(int layoutGroup, HeaderExtent minExtent) {
+        boolean isCold = isCold(minExtent);
+        boolean isWarm = isWarm();
         List<HeaderKey> keys = new ArrayList<>();
         long wholeBytes = 0;
         for (SegmentEntry entry : manifest.listOldestAndNewest().reversed()) {
             boolean isOwn = entry.record().hasLayoutGroup() && entry.record().getLayoutGroup() == layoutGroup;
+            HeaderExtent extent = isWarm && isOwn ? HeaderExtent.ALL : minExtent;
             HeaderKey key = HeaderKey.of(entry, extent);
             // A compaction mixes members, and a prefix of its header is small.
             boolean isLikely = isCold || isOwn || (entry.isCompacted() && key.extent() != HeaderExtent.ALL);
@@ -59,6 +61,11 @@ final class InitialHeaders {
             segments.scheduleHeaders(keys);
         }
         return !keys.isEmpty();
+    }
+
+    /** Returns whether this process has all of the oldest header. It then serves the pool often enough to need most of the member's data. */
+    boolean isWarm() {
+        return !isCold(HeaderExtent.ALL);
     }
 
     private boolean isCold(HeaderExtent extent) {

@@ -95,6 +95,9 @@ public final class ObjectLoader implements DeltaSource {
     private volatile TipIndex tips = TipIndex.EMPTY;
     private volatile boolean hasTreeIndex;
 
+    /** Whether the process had the oldest header before this request read any. */
+    private volatile boolean isWarm;
+
     /** A walk finds its next levels in the same chunks, so slices would only add round trips. */
     private volatile boolean isWalkingTrees;
 
@@ -344,6 +347,7 @@ public final class ObjectLoader implements DeltaSource {
      * and returns whether there are any.
      */
     public boolean selectInitialSegments(int layoutGroup, HeaderExtent extent) {
+        isWarm = initialHeaders.isWarm();
         return initialHeaders.selectHeaders(layoutGroup, extent);
     }
 
@@ -352,13 +356,14 @@ public final class ObjectLoader implements DeltaSource {
         segments.loadScheduled();
     }
 
-    /** Like {@link #loadTipIndex()}, for the local indexes that need no read. */
-    public void loadCachedTipIndex() {
-        loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), TipIndex.Scope.NONE);
+    /** Like {@link #loadTipIndex()}. A process that has not served the pool much takes only the local indexes that need no read. */
+    public void loadTipIndexIfWarm() {
+        loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), isWarm ? TipIndex.Scope.ALL : TipIndex.Scope.NONE);
     }
 
     /** Lets later reads find most objects of the pool's current trees without the object index or a locator, if those are few. */
     public void loadTipIndex() {
+        isWalkingTrees = true;
         loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), TipIndex.Scope.ALL);
     }
 
@@ -385,6 +390,7 @@ public final class ObjectLoader implements DeltaSource {
 
     /** Like {@link #loadTipIndex()} for trees of any size that the cache can hold, and also loads their chunks. For a walk of whole trees. */
     public void loadTipTrees() {
+        isWalkingTrees = true;
         long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);
         TipIndex index = loadTipIndex(maxBytes, TipIndex.Scope.ALL);
         ignoreDataLoss(() -> index.claimTreeChunks(maxBytes).stream()
@@ -404,9 +410,7 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     private TipIndex loadTipIndex(long maxBytes, TipIndex.Scope scope) {
-        if (scope == TipIndex.Scope.ALL) {
-            isWalkingTrees = true;
-        }
+
         ignoreDataLoss(() -> {
             if (scope == TipIndex.Scope.NONE) {
                 segments.loadScheduled();

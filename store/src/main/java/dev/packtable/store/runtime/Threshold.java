@@ -98,9 +98,9 @@ public enum Threshold {
     /** The first chunk of a segment without a directory takes no blob beyond this size, so that its trees can be read without them. */
     LEADING_CHUNK_BYTES(4 << 10),
     /** A segment of more objects has an entry directory, and embeds no data. */
-    EMBEDDED_OBJECT_COUNT(64),
-    /** The same for a segment that is written in parts. The front ends that follow a busy pool read all of each batch of pushes. */
-    EMBEDDED_BATCH_OBJECT_COUNT(512),
+    EMBEDDED_OBJECT_COUNT(512),
+    /** The same for a compacted segment, which many more requests read in part. */
+    EMBEDDED_COMPACTED_OBJECT_COUNT(64),
     /** The directory of a larger segment lists only its tip tree. */
     FULLY_LISTED_OBJECT_COUNT(65_536),
     /** A directory lists up to this many objects. */
