@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reconstructs, without a read, the trees that a small thin pack replaces and does not name as delta bases. Not thread-safe. Git sends a
- * tree of few entries whole, and a path can have many of those in a row. See journal/ranged-reads.md.
+ * tree of few entries whole, and a path can have many of those in a row. It also gives a base to only one of the paths that end alike. See journal/ranged-reads.md.
  *
  * <p>In a copy of such a tree, each pushed child is replaced by the base of its delta or by its own reconstruction, or else omitted. A
  * copy is found only by its ID, so a wrong one is never used.
  */
 final class PreviousTrees {
-    private static final int MAX_TREE_BYTES = 2 << 10;
+    private static final int MAX_TOTAL_BYTES = 256 << 10;
     private static final int MAX_DEPTH = 32;
 
     private final PackIndex packIndex;
@@ -34,6 +34,7 @@ final class PreviousTrees {
     private final ContentReader reader;
     private final Int2ObjectMap<Optional<ObjectId>> previousIdsByEntry = new Int2ObjectOpenHashMap<>();
     private final Map<ObjectId, byte[]> treesById = new HashMap<>();
+    private int remainingBytes = MAX_TOTAL_BYTES;
 
     PreviousTrees(PackIndex packIndex, ThinBases bases, ContentReader reader) {
         this.packIndex = packIndex;
@@ -44,7 +45,9 @@ final class PreviousTrees {
 
     /** Returns the content of the tree {@code id}, if that is the reconstruction for the pushed tree {@code entry} or its children. */
     byte @Nullable [] findTree(ObjectId id, int entry) {
-        if (entry >= 0 && !pack.getRuntime().exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, pack.getEntryCount())) {
+        if (entry >= 0
+                && !bases.isEmpty()
+                && !pack.getRuntime().exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, pack.getEntryCount())) {
             findPreviousId(entry, 0);
         }
         return treesById.get(id);
@@ -60,9 +63,10 @@ final class PreviousTrees {
     }
 
     private Optional<ObjectId> reconstructTree(int entry, int depth) {
-        if (pack.getType(entry) != OBJ_TREE || pack.getObjectSize(entry) > MAX_TREE_BYTES || depth == MAX_DEPTH) {
+        if (pack.getType(entry) != OBJ_TREE || pack.getObjectSize(entry) > remainingBytes || depth == MAX_DEPTH) {
             return Optional.empty();
         }
+        remainingBytes -= pack.getObjectSize(entry);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         for (TreeCursor cursor = new TreeCursor(reader.readBytes(entry)); cursor.hasEntry(); cursor.advance()) {
             int child = cursor.isGitlink() ? PackIndex.NOT_FOUND : packIndex.findEntry(cursor.getId());

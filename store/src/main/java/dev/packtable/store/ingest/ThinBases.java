@@ -95,6 +95,10 @@ final class ThinBases {
         return true;
     }
 
+    boolean isEmpty() {
+        return idsByKey.isEmpty();
+    }
+
     /** Returns the repository's object at which the delta chain of {@code entry} ends, if it does not end in the pack. */
     Optional<ObjectId> findChainBaseId(int entry) {
         int key = entry;
