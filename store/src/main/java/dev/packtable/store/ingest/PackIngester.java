@@ -6,7 +6,6 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.NumberAllocator;
-import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
@@ -57,7 +56,7 @@ record PackIngester(
         // A malformed object cannot be analyzed.
         defects.refuseNewDefects();
         List<ObjectId> ids = deltas.listMissingBases();
-        PushPrefetch prefetch = ids.isEmpty() ? PushPrefetch.NONE : PushPrefetch.analyzePack(pack);
+        PushPrefetch prefetch = ids.isEmpty() || state.isBusy() ? PushPrefetch.NONE : PushPrefetch.analyzePack(pack);
         // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
         BaseLookup lookup = new Backoff(pack.getRuntime(), "the push")
                 .retryWhileStale(state, refresher, current -> findBases(current, ids, prefetch));
@@ -71,13 +70,25 @@ record PackIngester(
 
     private static BaseLookup findBases(RepositoryState state, List<ObjectId> ids, PushPrefetch prefetch) {
         Map<ObjectId, NumberedObject> bases = new HashMap<>();
-        ObjectLoader loader = state.getLoader();
-        // Without bases, all the trees that the push replaces are found by ID.
+
         state.startTransfer(
                 ids.isEmpty() || prefetch.needsTrees() ? HeaderExtent.PAGES : HeaderExtent.OUTLINE,
-                ids.isEmpty() ? loader::loadTreeIndex : loader::loadTipIndexIfWarm,
+                () -> loadIndex(state, ids),
                 () -> bases.putAll(state.findReachable(ids)));
         return new BaseLookup(state, bases);
+    }
+
+    /** The newest segments of a busy repository hold the objects of other writers. Its pushes load the index once they miss a tree. */
+    private static void loadIndex(RepositoryState state, List<ObjectId> baseIds) {
+        if (state.isBusy()) {
+            return;
+        }
+        if (baseIds.isEmpty()) {
+            // All the trees that the push replaces are found by ID.
+            state.getLoader().loadTreeIndex();
+        } else {
+            state.getLoader().loadTipIndexIfWarm();
+        }
     }
 
     private record BaseLookup(RepositoryState state, Map<ObjectId, NumberedObject> bases) {}

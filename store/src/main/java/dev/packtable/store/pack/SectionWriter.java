@@ -130,7 +130,7 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
     /** Returns the data chunk and then its first continuations. A thin pack often replaces such a payload by a new delta. */
     private List<ChunkAddress> listLoadedChunks(ChunkSelection selection) {
         List<ChunkAddress> addresses = new ArrayList<>(List.of(selection.chunk().data()));
-        if (getStrategy().isStreamed() && !plan.isThin()) {
+        if (!plan.isThin()) {
             selection.chunk().continuations().stream()
                     .limit(getStrategy().getContinuationWindowSize())
                     .forEach(addresses::add);
