@@ -18,9 +18,11 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.DataChunkRecord;
 import dev.packtable.store.proto.NameReservation;
+import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.table.CellKey;
@@ -119,18 +121,31 @@ class ColdRoundTripTest {
                         .open(UPSTREAM, /* listsRefs= */ true)
                         .listRefs("refs/", ""))
                 .hasSize(81);
+        await().until(() -> readLayerHint().getLayersList().equals(readSharedLayers()));
     }
 
     private void storeLayerHint() {
         fixture.createColdStore().open(UPSTREAM, /* listsRefs= */ true);
+        await().until(() -> readLayerHint().getLayersList().equals(readSharedLayers()));
+    }
+
+    private List<StoredValue> readSharedLayers() {
+        return RepositoryState.read(fixture.createServices(), fixture.getMemberId(UPSTREAM))
+                .orElseThrow()
+                .getRecord()
+                .getSharedRefs()
+                .getLayersList();
+    }
+
+    private RefSnapshot readLayerHint() throws IOException {
         ByteString partition = ByteString.copyFromUtf8(
                 "repository_name/" + Math.floorMod(UPSTREAM.value().hashCode(), 16));
-        await().until(() -> NameReservation.parseFrom(fixture.tables
+        return NameReservation.parseFrom(fixture.tables
                         .metadata()
                         .readCell(partition, ByteString.copyFromUtf8(UPSTREAM.value()))
                         .orElseThrow()
                         .value())
-                .hasLikelyLayers());
+                .getLikelyLayers();
     }
 
     @Test
@@ -214,6 +229,33 @@ class ColdRoundTripTest {
 
         assertThat(readBytes).isLessThan(ChunkStore.MAX_CHUNK_BYTES / 2);
         fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void poolOfClusterVersion3IsReadInPartAfterACompaction() throws IOException {
+        ObjectId parent = commits.getLast();
+        byte[] historyPack = fixture.history.createThinPack(List.of(parent), List.of());
+        ObjectId tip = createEdit();
+        byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
+        long[] readBytes = new long[2];
+        for (int compactionCount = 0; compactionCount < readBytes.length; compactionCount++) {
+            fixture = new StoreFixture(directory);
+            Tables tables = new Tables(
+                    fixture.chunks, fixture.objectIndex, StoreFixture.withClusterVersion(fixture.tables.metadata(), 3));
+            try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
+                assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, parent, historyPack))
+                        .isEqualTo(UPDATED);
+            }
+            if (compactionCount > 0) {
+                fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+            }
+            readBytes[compactionCount] =
+                    countReadBytes(repository -> assertThat(StoreFixture.pushPack(repository, MAIN, tip, pack))
+                            .isEqualTo(UPDATED));
+        }
+
+        assertThat(readBytes[0]).isGreaterThan(ChunkStore.MAX_CHUNK_BYTES);
+        assertThat(readBytes[1]).isLessThan(ChunkStore.MAX_CHUNK_BYTES / 2);
     }
 
     @Test

@@ -88,6 +88,11 @@ public final class ChunkStore {
         return new ChunkStore(table, caches.bulk(), caches.offHeap(), isReferenced, runtime, /* allowsRanges= */ false);
     }
 
+    /** Returns a reader with the same caches that reports every absent chunk as lost. Telling that apart can scan a pool's metadata. */
+    public ChunkStore withoutReferenceCheck() {
+        return new ChunkStore(table, cache, offHeapCache, _ -> true, runtime, allowsRanges);
+    }
+
     public ChunkWriter createWriter(WriteId writeId) {
         return new ChunkWriter(table::write, runtime, writeId, writtenBytes);
     }

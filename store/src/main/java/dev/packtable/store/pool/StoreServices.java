@@ -64,9 +64,11 @@ public record StoreServices(
         return readPool(id, queries).orElseThrow(() -> new StaleSnapshotException("pool " + id + " was deleted"));
     }
 
-    /** Returns a loader that reads stored values of {@code id}, and no objects. */
+    /** Returns a loader for values of {@code id} that may have been deleted, which it reports as lost. It reads no objects. */
     public ObjectLoader createValueLoader(PoolId id) {
-        return new ObjectLoader(this, new PoolSnapshot(id, Manifest.EMPTY));
+        return new ObjectLoader(
+                new StoreServices(runtime, metadata, chunks.withoutReferenceCheck(), index, caches, scratch, hasher),
+                new PoolSnapshot(id, Manifest.EMPTY));
     }
 
     /** Starts a write whose chunks can be published until the write floor passes the version of {@code snapshot}. */

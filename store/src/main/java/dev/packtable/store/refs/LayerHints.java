@@ -1,12 +1,13 @@
 package dev.packtable.store.refs;
 
+import dev.packtable.store.chunk.PagedValue;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.ClusterVersion;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The ref layers that a name's reservation lists, so that a process that has nothing cached reads them beside the repository's record.
@@ -25,18 +26,24 @@ public final class LayerHints {
         }
     }
 
-    /** Returns what should replace {@code hint}, if that would have saved this process a round trip. */
+    /**
+     * Returns what should replace {@code hint}, if anything. A hint lists only layers that are read at once, so the cache keeps no
+     * reader of a hint. The first is written once it would have saved this process a round trip.
+     */
     public static Optional<RefSnapshot> findUpdate(StoreServices services, RepositoryState state, RefSnapshot hint) {
         RefSnapshot.Builder current = RefSnapshot.newBuilder();
-        for (RefSnapshot snapshot :
-                List.of(state.getRecord().getSharedRefs(), state.getRecord().getPrivateRefs())) {
-            current.addAllLayers(snapshot.getLayersList()).addAllLayerIndexes(snapshot.getLayerIndexesList());
-        }
-        return Optional.of(current.build())
-                .filter(layers -> !layers.equals(hint)
+        Stream.of(state.getRecord().getSharedRefs(), state.getRecord().getPrivateRefs())
+                .flatMap(snapshot -> snapshot.getLayersList().stream())
+                .filter(layer -> !PagedValue.isLarge(layer))
+                .forEach(current::addLayers);
+        RefSnapshot layers = current.build();
+        return Optional.of(
+                        state.isBusy() || layers.getSerializedSize() > MAX_BYTES
+                                ? RefSnapshot.getDefaultInstance()
+                                : layers)
+                .filter(update -> !update.equals(hint)
                         && services.metadata().isEnabled(ClusterVersion.V4)
-                        && !state.isBusy()
-                        && layers.getSerializedSize() <= MAX_BYTES
-                        && !RefLayer.areCached(services.caches().derived(), layers));
+                        && (hint.getLayersCount() > 0
+                                || !RefLayer.areCached(services.caches().derived(), layers)));
     }
 }
