@@ -88,9 +88,6 @@ The bytes did not fall, except for depth-1 clones and fetches. Mean kB of jgit; 
 
 ## Next steps
 
-1. Read ranges of a chunk. That needs a checksum per 16 KiB and each entry's offset outside the chunk, and a ranged read in the table. Smaller chunks are no substitute, since each adds 100 bytes to a header that every request reads.
-2. Keep a push's graph node in its segment record, so that a fetch reads only the headers whose data it sends.
-3. Name a repository's ref layers in its name cell as a hint, which would give a poll 2 round trips.
-4. A compaction in a fork network mixes layout groups, so a front end that is behind finds that segment's header and objects on demand. This is not measured.
-5. Affinity between front ends is not built, and the effect of these changes on the CPU of a fleet is not measured.
-6. The tip index of a walk is held outside the memory accounts while a pack is planned. It is at most a quarter of the heap's cache per pool.
+[ranged-reads.md](ranged-reads.md) continues this with ranges of chunks and headers, the hint in a name's cell and fork networks. One point remains:
+
+The tip index of a walk is held outside the memory accounts while a pack is planned. It is at most a quarter of the heap's cache per pool.
