@@ -25,9 +25,10 @@ rebuilds a layer by its digest.
 A merge of all three layers took 1.0 to 1.2 s, during which the overlay would grow by every push. So a merge of the overlay stops at layers of 8,192
 rows, and its writer merges those afterwards. This was not measured by itself.
 
-**Caching each layer's encoded advertisement was not built.** A million refs encode to 68 MB, and the cache of a front end with 4 GiB
-has 38 MB. In the profile at 2 million refs, encoding had 35% of the samples, reading rows 33%, and writing the response 15%. With
-the memory for it, a cache could therefore save about two thirds. A token with `refs` avoids the cost.
+**Encoded blocks of layers are cached.** In the profile at 2 million refs, encoding had 35% of the samples, reading rows 33%, and writing the response 15%. A cache of whole layers
+would not fit: a million refs encode to 68 MB, and a front end with 4 GiB has 38 MB for them. So the unit is 64 rows of a stored layer, wherever no other layer has a name among them.
+With 200,000 branches and a push before each listing, a listing took 27 ms of CPU instead of 40, in one run with a profiler on the new side. Sending the same 14 MB from the cache of whole listings takes 16 ms.
+A caller from whom refs are hidden does not use the blocks. A token with `refs` avoids the cost of a push's advertisement altogether.
 
 ## Forks
 

@@ -71,11 +71,28 @@ finalizers, and handshakes their delegated tasks; neither was measured alone.
 
 A warm-up with TLS, token checks and reads through the table client (bb811ae4, removed by bac37d2f) gained nothing. On 2 cores, the first 300
 requests took 4.81 s of CPU with it and 4.85 s without, the next 300 about 4.5 s, and 300 a minute later 1.0 s. Its rounds fell from 223 to 96. The compilers still took 0.3 to 0.5 cores
-after 30 s of polls alone, so 15 s cannot empty their queue.
+after 30 s of polls alone, so 15 s cannot empty their queue. [Compiling less](compilation.md) changed that.
+
+## Closed loops
+
+512 writers in a closed loop had 317 to 826 pushes refused in 8 s, although the cluster served them within a second. A script that created forks beside two imports had
+connections closed. Clients that retry at once also sustain the shedding, so one wrong decision lasts. These changes were not measured one by one:
+
+| Cause | Change |
+| --- | --- |
+| A delay of 250 ms and 64 more clients in half a second sufficed. Clients that move between front ends do that. | The delay must be 500 ms. The backlog must have grown by 192, and by half over the second half of the time for which requests have been late. |
+| A cold front end reported a backlog of 0, so the end of that state looked like growth. | It reports nothing. |
+| After 10 s, any queue refused what had waited 250 ms. | Without overload, that is 3 s. |
+| A starved event loop closed connections although few waited. | 64 must be waiting. |
+| 640 writers that start over 1.6 s are an open loop for that long, and then had 92% of their pushes refused. | Shedding ends if the backlog has not shrunk by two fifths of its growth. |
+
+The last rule first took the lowest backlog of 0.8 s, and never applied: under shedding, that of a closed loop swung between 420 and 635. With the mean, shedding ended after 0.8 s both times
+that it started, and an open loop at 1,200 requests a second stayed in it, with a backlog that fell from 1,228 to about 200. So a closed loop can still get refusals for a second.
+
+One run of the overload, before that last rule, with all servers on 2 shared cores: no step refused anything, 2.6 units a second were sustained, and 7.8 were offered. Served polls had a p50 / p99 of
+116 / 318 ms, pushes 304 / 640, and refusals 162 / 367. Goodput was 1.45 to 1.6 times the sustained step, which is limited by latency and up to 30% below the capacity. 5% of the refusals were closed connections.
 
 ## Next steps
 
-- Compile less: try `-XX:FreqInlineSize` and `-XX:MaxInlineLevel`, or an AOT cache with profiles. Compilation is the largest avoidable cost in every run above.
-- Answer a protocol v2 `info/refs`, and its refusal, on the event loop, which saves two thread switches per command.
-- Repeat the overload with 8 million objects, for a whole minute, and with 8 front ends on shared cores.
+- Repeat the overload on an idle machine, with 8 million objects, for a whole minute, and with 8 front ends on shared cores.
 - SSH connections have no queue before their key exchange.

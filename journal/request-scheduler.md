@@ -61,7 +61,30 @@ dominates while another is active now yields its core after each run, and every 
 The yield between runs of virtual threads was not measured alone, because its control run fell into load shedding.
 On a machine that other processes saturate, yielding gives them the core too. It applies only beside another subject, so a single-tenant benchmark does not pay it.
 
+## Against the JDK's scheduler
+
+The package-private constructor would go if the JDK's own scheduler served as well. The CPU time per request was the same with both, within 5%, for the hosting mix on an idle machine.
+But a light subject's polls were 4 to 8 times slower beside a heavy one, and requests had no CPU time of their own. So it stays.
+
+One front end on 2 cores of a saturated machine, and 40 polls a second from another address. Cells are their p50 / p99 in ms, from two alternating runs of 6 s:
+
+| Beside | This scheduler | The JDK's |
+| --- | --- | --- |
+| Nothing | 7 / 21; 7 / 17 | 9 / 20; 7 / 15 |
+| 256 writers, in a closed loop | 25 / 81; 36 / 497 | 97 / 326; 141 / 344 |
+| 1,500 pushes a second | 41 / 1,510 and 10% failed; 43 / 519 | 217 / 1,570; 335 / 2,221 and 18% failed |
+
+The writers completed 29% and 40% fewer pushes with this one, probably because their yields gave the cores to other processes. Without the polls, their rates overlapped.
+The goal of twice the idle p99 beside pushes is missed in these runs, and was not measured on an idle machine.
+
+## Starting on the event loop
+
+With a scheduler of its own, a request can run on its event loop until it first waits. That spares a poll three of about 14 thread wake-ups. It was built in 85cb32d5 and removed in 72435dc2:
+on an idle machine, a request cost 2.29 ms with it and 2.31 without, and the runs differed by more. On virtual machines where a wake-up takes a millisecond, it may still be worth a tenth of a poll's latency.
+
 ## Next steps
 
+- Measure the start on the event loop, and accepting on it, on such machines.
+- Measure fairness beside pushes on an idle machine. Handshakes and uploads share one event loop, which has no priorities.
 - The memory of large packs is not shared by subject. With large repositories, a heavy subject's clones can hold all of it.
 - Anonymous clients are one subject, and git's first request is anonymous. A flood of them delays other users' 401.

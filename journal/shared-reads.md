@@ -17,6 +17,11 @@ A failure of storage is shared, or each caller would wait for a timeout of its o
 
 A waiting poll holds a slot. 16 slots per core would have allowed 500 polls a second of one repository on 2 cores at 40 ms per read, so there are now 64.
 
+Joining the read in flight, planted as a bug, failed the store's simulation within 60 seeds.
+
+**No gain is measured yet.** With one front end, 800 polls a second and a leader on the same machine, reads seldom overlap: the storage nodes took 0.41 to 0.48 ms per poll with sharing, and 0.41 to 0.46 without.
+
 ## Next steps
 
+- Measure 100,000 polls a second on a fleet.
 - 195 front ends can still keep 195 reads queued on the leader, in front of the pool's pushes. If that shows on a fleet, pause between the reads of a key in proportion to their latency.

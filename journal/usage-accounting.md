@@ -16,10 +16,11 @@ requests among a million others keeps at least 98% of its count, and the report 
 per request, since a flood of refused requests costs handshakes that no request is charged for.
 
 The age of a stopped front end's cell comes from versions. Each front end remembers which version the partition had five minutes ago on its
-own monotonic clock, and ignores and deletes older cells. The cost is that such a cell counts in full until then.
+own monotonic clock, and ignores and deletes older cells. The cost is that such a cell counts in full until then. A deletion makes storage visit every report, so a front end
+sends one an hour, instead of one with each report.
 
 The first access log wrote each line from the request's thread. A reader of standard error that stalls would then have
-stopped every request, so lines are queued and written ten times a second.
+stopped every request, so lines are queued and written in batches. At ten requests a second, ten batches a second cost more than the lines, so there is now one, or one per 512 lines.
 
 | In a profile of polls alone, 2,500 a second on new TLS connections | Share of the front end's CPU |
 | --- | --- |
