@@ -66,6 +66,9 @@ The goal was a ratio of 1.3. With 30 s on the idle machine, the first 300 reques
 Before, they cost 20.5 ms, and 5.1 times.
 They also fill the caches. Of what C2 still compiles after a long warm-up, 41% is the store, mostly for large segments, and 21% is the table client.
 
+Against 0.3.0, in a local cluster without the warm-up on a saturated machine, 188 requests a second of the fleet's mix cost 10.0 and 10.9 ms of server CPU each, and 10.4 and 11.9 with 0.3.0.
+The polls' p50 was 5 and 33 ms, against 9 and 20, so those runs say nothing about latency.
+
 ## Next steps
 
 - Give the warm-up a pool of some 20,000 objects, and an RPC server in front of its tables.
