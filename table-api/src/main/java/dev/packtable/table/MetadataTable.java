@@ -71,12 +71,19 @@ public interface MetadataTable {
     }
 
     /**
-     * Returns the number of tablets, which never changes. Each has one {@link Outbox}.
+     * Returns the number of tablets. Each has one {@link Outbox}. From {@link ClusterVersion#V4}, a split adds a tablet with an
+     * empty outbox, and moves partitions to it, whose versions continue. The result may be a few seconds old, but counts each
+     * tablet that was split from another before this object read that other one's outbox.
      *
      * @throws UnavailableException if no storage node has ever answered
      */
     default int getTabletCount() {
         return 1;
+    }
+
+    /** Returns the index of the tablet that has {@code partition}. It may be a few seconds early or late for a split. */
+    default int getTabletIndex(ByteString partition) {
+        return 0;
     }
 
     /**

@@ -28,9 +28,13 @@ public final class Outbox {
                 .toList();
     }
 
+    public static boolean isOutbox(ByteString partition) {
+        return partition.startsWith(PREFIX);
+    }
+
     /** Returns nothing if {@code partition} is no outbox. */
     public static OptionalInt findTabletIndex(ByteString partition) {
-        return partition.startsWith(PREFIX)
+        return isOutbox(partition)
                 ? OptionalInt.of(
                         Integer.parseInt(partition.substring(PREFIX.size()).toStringUtf8()))
                 : OptionalInt.empty();

@@ -52,6 +52,11 @@ record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
     }
 
     @Override
+    public int getTabletIndex(ByteString partition) {
+        return TableClient.await(scheduler -> client.getTabletIndex(scheduler, partition));
+    }
+
+    @Override
     public int getClusterVersion() {
         return TableClient.await(client::getClusterVersion);
     }

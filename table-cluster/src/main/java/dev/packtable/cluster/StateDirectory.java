@@ -2,7 +2,7 @@ package dev.packtable.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.raft.FormerReplicas;
 import dev.packtable.cluster.storage.Directories;
 import dev.packtable.cluster.storage.WatermarkFile;
 import java.io.IOException;
@@ -21,8 +21,7 @@ final class StateDirectory implements AutoCloseable {
         claimDirectory(directory, nodeId);
         raftWatermark = new WatermarkFile(directory.resolve("raft.watermark"));
         formerRaftWatermark = new WatermarkFile(directory.resolve("raft.former-watermark"));
-        groupWatermarks =
-                new WatermarkFile(directory.resolve("raft.group-watermarks"), 1 + TabletMap.METADATA_GROUP_COUNT);
+        groupWatermarks = new WatermarkFile(directory.resolve("raft.group-watermarks"), FormerReplicas.WATERMARK_COUNT);
         contentWatermark = new WatermarkFile(directory.resolve("content.watermark"));
         Directories.sync(directory);
     }

@@ -114,6 +114,11 @@ public final class TableClient implements AutoCloseable {
         return await(admin::finalizeUpgrade);
     }
 
+    /** Splits metadata tablets, one at a time, until there are at least {@code tabletCount}. This cannot be undone. */
+    public void splitMetadata(int tabletCount) {
+        await(scheduler -> admin.splitMetadata(scheduler, tabletCount));
+    }
+
     static <T> T await(Function<Scheduler, CompletableFuture<T>> operation) {
         try {
             return CallerScheduler.run(operation);

@@ -231,6 +231,11 @@ public final class ChaosCluster implements Closeable {
         waitUntilReplicated();
     }
 
+    void splitMetadata(long tabletCount) throws IOException {
+        Subprocess.of(nodes.getExecutable())
+                .run("cluster", "split-metadata", "--dir", nodes.getDirectory(), tabletCount);
+    }
+
     /** The launcher waits for the tablets to move without a limit of its own. */
     void runRemoveNode(String id) throws IOException {
         Subprocess.of("timeout", 2 * Probes.TIMEOUT.toSeconds(), nodes.getExecutable())

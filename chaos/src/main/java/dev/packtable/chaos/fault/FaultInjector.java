@@ -147,6 +147,7 @@ public final class FaultInjector {
             case FAULT_DURING_REPLACEMENT -> overlapping.disturbReplacement();
             case FAULTS_DURING_MOVES -> overlapping.disturbMoves();
             case LOSE_ZONE_DURING_MOVES -> overlapping.loseZoneDuringMoves();
+            case SPLIT_METADATA -> placement.splitMetadata();
             case SPLIT_TABLETS -> placement.splitTablets();
             case OVERLOAD -> network.overloadFrontend();
             case KILL_FRONTENDS -> processes.killFrontends();

@@ -9,12 +9,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.StreamSupport;
 
 /** Faults that make tablets move or split. */
 final class PlacementFaults {
     private static final int MAX_SPLIT_IMPORT_COUNT = 16;
     private static final int SPLIT_INDEX_OBJECT_COUNT = 150_000;
     private static final int KILLS_PER_MOVE_PHASE = 5;
+    private static final int SPLITS_PER_FAULT = 6;
+
+    /** The limit for three storage nodes. */
+    private static final int MAX_METADATA_TABLET_COUNT = 48;
 
     private final Injection injection;
     private final ChaosCluster cluster;
@@ -76,6 +81,20 @@ final class PlacementFaults {
             cluster.killNodes(List.of(injection.getNodeId()));
         }
         cluster.removeNode(injection.getNodeId());
+    }
+
+    /** Splits metadata tablets, and kills a node while they do. */
+    void splitMetadata() throws IOException {
+        long tabletCount = StreamSupport.stream(cluster.readTablets().spliterator(), false)
+                .filter(tablet -> tablet.path("table").asText().equals("metadata"))
+                .count();
+        Duration killDelay = Duration.ofMillis(random.nextInt(1000, 5000));
+        Parallel.runAll(
+                () -> cluster.splitMetadata(Math.min(tabletCount + SPLITS_PER_FAULT, MAX_METADATA_TABLET_COUNT)),
+                () -> {
+                    Timing.sleep(killDelay);
+                    injection.restartNode(() -> {});
+                });
     }
 
     /** Imports data until a tablet splits, and kills a node while others do. */

@@ -99,6 +99,19 @@ public final class ClusterCommand {
     }
 
     @Command(
+            name = "split-metadata",
+            description = "Split the metadata tablets before their growth does. This cannot be undone.")
+    void splitMetadata(
+            @ArgGroup(multiplicity = "1") ClusterOptions cluster,
+            @Parameters(paramLabel = "TABLET_COUNT") int tabletCount)
+            throws IOException {
+        try (TableClient client = cluster.connectClient()) {
+            client.splitMetadata(tabletCount);
+            System.out.println("The cluster has " + client.getMetadataTable().getTabletCount() + " metadata tablets.");
+        }
+    }
+
+    @Command(
             name = "finalize-upgrade",
             description = "Raise the cluster version once every process is upgraded. This rules out a rollback.")
     void finalizeUpgrade(@ArgGroup(multiplicity = "1") ClusterOptions cluster) throws IOException {

@@ -203,7 +203,7 @@ public final class EventFeed {
         if (services.metadata().isEnabled(ClusterVersion.V4)) {
             outboxes.readPages(slice, runtime.getThreshold(Threshold.EVENT_EXPIRY_PAGE_SIZE))
                     .forEach(page -> publishPassively(page.stream()
-                            .filter(stored -> mayOutliveRepository(stored.mark()))
+                            .filter(stored -> mayOutliveRepository(stored.mark()) || outboxes.isLeftBySplit(stored))
                             .toList()));
             slice.selectFrom(shards).forEach(shard -> new ProgressExpiry(shard).expireCells());
         }

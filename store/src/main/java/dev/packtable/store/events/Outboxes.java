@@ -1,6 +1,7 @@
 package dev.packtable.store.events;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.QueueCells;
 import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.refs.EventMarks;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -48,6 +50,8 @@ final class Outboxes {
     /** The first marks of each tablet that answered in time, the oldest first. {@code isTruncated} says that one may have more. */
     record Poll(List<StoredMark> marks, boolean isTruncated, boolean hasSkippedTablet) {}
 
+    private record Answers(List<List<StoredMark>> marksByTablet, boolean hasSkippedTablet) {}
+
     private final MetadataTable table;
     private final StoreRuntime runtime;
     private final Set<ByteString> stalledOutboxes = ConcurrentHashMap.newKeySet();
@@ -58,14 +62,15 @@ final class Outboxes {
     }
 
     Poll pollMarks() {
-        List<List<StoredMark>> marksByTablet = pollOutboxes(new RangeQuery(MARKS, 0, MAX_MARKS_PER_READ));
+        Answers answers = pollAllOutboxes(new RangeQuery(MARKS, 0, MAX_MARKS_PER_READ));
+        List<List<StoredMark>> marksByTablet = answers.marksByTablet();
         return new Poll(
                 marksByTablet.stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingLong(stored -> stored.mark().getEpochMillis()))
                         .toList(),
                 marksByTablet.stream().anyMatch(marks -> marks.size() == MAX_MARKS_PER_READ),
-                marksByTablet.size() < table.getTabletCount());
+                answers.hasSkippedTablet());
     }
 
     /** Returns all marks of the outboxes of {@code slice}. Each page is read when it is consumed. */
@@ -86,27 +91,53 @@ final class Outboxes {
     /** Returns the marks of the deleted repositories that had {@code repositoryId}. Needs every tablet. */
     List<EventMark> readDeletions(String repositoryId) {
         RangeQuery query = createQuery(repositoryId);
-        return selectDeletions(Parallel.map(runtime, Outbox.listPartitions(table), outbox -> readMarks(outbox, query)));
+        return selectDeletions(readAllOutboxes(
+                        outboxes -> Parallel.map(runtime, outboxes, outbox -> readMarks(outbox, query)))
+                .marksByTablet());
     }
 
     /** Like {@link #readDeletions}, but fails as soon as a poll would skip a tablet. */
     List<EventMark> pollDeletions(String repositoryId) {
-        List<List<StoredMark>> marksByTablet =
-                stalledOutboxes.isEmpty() ? pollOutboxes(createQuery(repositoryId)) : List.of();
-        if (marksByTablet.size() < table.getTabletCount()) {
+        Answers answers = stalledOutboxes.isEmpty()
+                ? pollAllOutboxes(createQuery(repositoryId))
+                : new Answers(List.of(), /* hasSkippedTablet= */ true);
+        if (answers.hasSkippedTablet()) {
             throw new UnavailableException(
                     "a metadata tablet did not answer within " + POLL_TIMEOUT.toSeconds() + " s");
         }
-        return selectDeletions(marksByTablet);
+        return selectDeletions(answers.marksByTablet());
+    }
+
+    /** Returns whether a split has moved the repository of {@code stored} to another tablet, whose marks do not replace this one. */
+    boolean isLeftBySplit(StoredMark stored) {
+        ByteString pool =
+                MemberId.parse(stored.mark().getSource().getMemberId()).pool().toBytes();
+        return !stored.outbox().equals(Outbox.getPartition(table.getTabletIndex(pool)));
+    }
+
+    private Answers pollAllOutboxes(RangeQuery query) {
+        return readAllOutboxes(outboxes -> pollOutboxes(outboxes, query));
+    }
+
+    /** Also reads the tablets whose splits the reads reveal, since they can have marks from before this call. */
+    private Answers readAllOutboxes(Function<List<ByteString>, List<List<StoredMark>>> reader) {
+        List<List<StoredMark>> marksByTablet = new ArrayList<>();
+        int readCount = 0;
+        while (readCount < table.getTabletCount()) {
+            List<ByteString> outboxes = Outbox.listPartitions(table);
+            marksByTablet.addAll(reader.apply(outboxes.subList(readCount, outboxes.size())));
+            readCount = outboxes.size();
+        }
+        return new Answers(marksByTablet, marksByTablet.size() < readCount);
     }
 
     /**
      * Returns one list for each tablet that answers in time. A tablet that does not is skipped until its read has ended, so
      * it delays only the events that depend on it.
      */
-    private List<List<StoredMark>> pollOutboxes(RangeQuery query) {
+    private List<List<StoredMark>> pollOutboxes(List<ByteString> outboxes, RangeQuery query) {
         Map<ByteString, CompletableFuture<Optional<List<StoredMark>>>> reads = new LinkedHashMap<>();
-        for (ByteString outbox : Outbox.listPartitions(table)) {
+        for (ByteString outbox : outboxes) {
             if (!stalledOutboxes.contains(outbox)) {
                 reads.put(outbox, Tasks.startIo(runtime, () -> readMarksIfAvailable(outbox, query)));
             }

@@ -161,6 +161,11 @@ record SimulatedMetadataTable(
         return storage.getTabletCount();
     }
 
+    @Override
+    public int getTabletIndex(ByteString partition) {
+        return storage.getTabletIndex(partition);
+    }
+
     static Optional<PoolId> parsePoolId(ByteString partition) {
         return partition.size() == Long.BYTES
                 ? Optional.of(new PoolId(partition.asReadOnlyByteBuffer().getLong()))

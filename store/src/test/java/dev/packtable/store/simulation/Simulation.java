@@ -46,6 +46,10 @@ final class Simulation {
     private record Frontend(SimulatedProcess process, RepositoryStore store, StoreCaches caches) {}
 
     private final SeededRandom random;
+
+    /** Is separate, so that a seed draws the same operations and faults up to its first split. */
+    private final SeededRandom splitRandom;
+
     private final Focus focus;
     private final Scheduler scheduler;
     private final Coverage coverage;
@@ -68,6 +72,7 @@ final class Simulation {
     Simulation(long seed, Path scratchDirectory, @Nullable Consumer<String> trace, Coverage coverage) {
         this.coverage = coverage;
         random = new SeededRandom(seed);
+        splitRandom = new SeededRandom(~seed);
         focus = random.nextBoolean(0.15) ? Focus.GC : random.selectOne(List.of(Focus.values()));
         scheduler = new Scheduler(trace);
         faults = new FaultInjector(scheduler, random, coverage, this::evictCache);
@@ -193,6 +198,9 @@ final class Simulation {
                 scheduler.await(requests.getLast().termination, timeout);
                 if (random.nextBoolean(0.05)) {
                     metadata.finalizeUpgrade();
+                }
+                if (splitRandom.nextBoolean(0.1)) {
+                    metadata.splitTablet();
                 }
             }
         };

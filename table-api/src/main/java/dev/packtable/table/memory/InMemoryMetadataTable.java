@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A {@link MetadataTable} with one replica, in memory. */
 public class InMemoryMetadataTable implements MetadataTable {
@@ -99,6 +100,16 @@ public class InMemoryMetadataTable implements MetadataTable {
 
     public void setClusterVersion(int clusterVersion) {
         this.clusterVersion = clusterVersion;
+    }
+
+    /** Moves the partitions that match {@code isMoved}, except the outbox, to a new tablet that continues this one's versions. */
+    public synchronized InMemoryMetadataTable split(int childIndex, Predicate<ByteString> isMoved) {
+        InMemoryMetadataTable child = new InMemoryMetadataTable(childIndex);
+        child.version = version;
+        child.partitions.putAll(partitions);
+        child.partitions.keySet().removeIf(partition -> partition.equals(outbox) || !isMoved.test(partition));
+        partitions.keySet().removeAll(child.partitions.keySet());
+        return child;
     }
 
     /** Returns an action that loses all writes since this call, like a recovery from a stale replica. */

@@ -276,6 +276,29 @@ public final class AdminClient {
                 .orElseThrow(() -> new UnavailableException("no replica of " + tablet + " is reachable"));
     }
 
+    /** Splits metadata tablets until there are {@code tabletCount}. Fails if the next split does not end within the request timeout. */
+    public CompletableFuture<Done> splitMetadata(Scheduler scheduler, int tabletCount) {
+        return splitMetadata(cluster.startDeadline(scheduler), tabletCount, /* lastCount= */ 0);
+    }
+
+    private CompletableFuture<Done> splitMetadata(Deadline deadline, int tabletCount, int lastCount) {
+        Scheduler scheduler = deadline.getScheduler();
+        return updateMap(scheduler, Request.newBuilder().setSplitMetadata(tabletCount))
+                .thenCompose(map -> {
+                    int count = map.getMetadataGroupCount();
+                    if (count >= tabletCount && map.findPendingChild().isEmpty()) {
+                        return Done.asFuture();
+                    }
+                    if (count == lastCount && deadline.isExpired()) {
+                        throw new UnavailableException(
+                                "there are %d of %d metadata tablets, and the one to split is moving or has no quorum; repeat the command"
+                                        .formatted(count, tabletCount));
+                    }
+                    Deadline next = count == lastCount ? deadline : cluster.startDeadline(scheduler);
+                    return scheduler.sleep(POLL_PERIOD).thenCompose(_ -> splitMetadata(next, tabletCount, count));
+                });
+    }
+
     private CompletableFuture<TabletMap> updateMap(Scheduler scheduler, Request.Builder request) {
         Deadline deadline = cluster.startDeadline(scheduler);
         return cluster.awaitMap(deadline)

@@ -3,10 +3,12 @@ package dev.packtable.cluster.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
-import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.HistoryPosition;
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.WriteOutcome;
@@ -22,38 +24,20 @@ import dev.packtable.table.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The operations of {@link MetadataTable}, asynchronously. Each is called and completes on the scheduler that it is given. */
 public final class MetadataClient {
     private static final int MAX_FINISHED_IDS_PER_WRITE = 64;
 
-    /** What this client remembers about one Raft group. */
-    private record Session(long groupId, AtomicReference<HistoryPosition> observed, Queue<ByteString> finishedIds) {
-        HistoryPosition getObserved() {
-            return requireNonNull(observed.get());
-        }
-
-        void observePosition(long version, long termId) {
-            HistoryPosition position = HistoryPosition.newBuilder()
-                    .setVersion(version)
-                    .setTermId(termId)
-                    .build();
-            observed.updateAndGet(last -> version > last.getVersion() ? position : last);
-        }
-
-        Request.Builder newRequest() {
-            return Request.newBuilder().setTabletId(groupId);
-        }
-    }
-
     private final ClusterConnection cluster;
     private final long clientId;
-    private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+    private final Map<Long, GroupSession> sessions = new ConcurrentHashMap<>();
+
+    /** The number of groups that the splits in the answers prove. The cached map may have fewer. */
+    private final AtomicInteger observedGroupCount = new AtomicInteger();
 
     /** {@code clientId} must be random. */
     public MetadataClient(ClusterConnection cluster, long clientId) {
@@ -68,7 +52,15 @@ public final class MetadataClient {
     }
 
     public CompletableFuture<Integer> getTabletCount(Scheduler scheduler) {
-        return cluster.awaitMap(cluster.startDeadline(scheduler)).thenApply(TabletMap::getMetadataGroupCount);
+        return cluster.awaitMap(cluster.startDeadline(scheduler))
+                .thenApply(map -> Math.max(
+                        observedGroupCount.get(),
+                        map.getMetadataGroupCount() - (map.findPendingChild().isPresent() ? 1 : 0)));
+    }
+
+    public CompletableFuture<Integer> getTabletIndex(Scheduler scheduler, ByteString partition) {
+        return cluster.awaitMap(cluster.startDeadline(scheduler))
+                .thenApply(map -> HashRange.getIndex(map.getMetadataGroupId(partition), map.getRootCount()));
     }
 
     public CompletableFuture<Boolean> isOnAllReplicas(Scheduler scheduler, ByteString partition, long version) {
@@ -87,27 +79,53 @@ public final class MetadataClient {
         });
     }
 
-    private CompletableFuture<Session> openSession(Deadline deadline, ByteString partition) {
-        return cluster.awaitMap(deadline)
-                .thenApply(map -> sessions.computeIfAbsent(
-                        map.getMetadataGroupId(partition),
-                        groupId -> new Session(
-                                groupId,
-                                new AtomicReference<>(HistoryPosition.getDefaultInstance()),
-                                new ConcurrentLinkedQueue<>())));
+    private CompletableFuture<GroupSession> openSession(Deadline deadline, ByteString partition) {
+        return cluster.awaitMap(deadline).thenCompose(map -> {
+            long groupId = map.getFirstGroupId(partition);
+            while (map.findTablet(groupId) != null) {
+                GroupSession session =
+                        sessions.computeIfAbsent(groupId, id -> new GroupSession(map.getSettledRange(id)));
+                HashRange range = session.getRange();
+                if (range.contains(partition)) {
+                    return CompletableFuture.completedFuture(session);
+                }
+                groupId = range.getChildId(partition);
+            }
+            if (deadline.isExpired()) {
+                throw deadline.createFailure("metadata tablet " + groupId, "it is not in the tablet map");
+            }
+            cluster.searchForNewerMap();
+            return deadline.getScheduler()
+                    .sleep(deadline.getRetryDelay())
+                    .thenCompose(_ -> openSession(deadline, partition));
+        });
+    }
+
+    private void recordAnswer(GroupSession session, long version, long termId, int depth) {
+        HashRange range = session.getRange();
+        if (depth > range.depth()) {
+            observedGroupCount.accumulateAndGet(
+                    1
+                            + HashRange.getIndex(
+                                    range.getChildId(depth), cluster.getMap().getRootCount()),
+                    Math::max);
+        }
+        session.recordAnswer(version, termId, depth);
     }
 
     public CompletableFuture<ReadResult> read(Scheduler scheduler, ByteString partition, List<RangeQuery> queries) {
-        Deadline deadline = cluster.startDeadline(scheduler);
-        return openSession(deadline, partition).thenCompose(session -> {
-            Request.Builder request = session.newRequest()
-                    .setMetadataRead(
-                            MetadataCodec.encodeRead(partition, queries).setObserved(session.getObserved()));
-            return new LeaderCall(cluster, deadline, request).start().thenApply(response -> {
-                session.observePosition(
-                        response.getMetadataRead().getVersion(),
-                        response.getMetadataRead().getTermId());
-                return MetadataCodec.decodeResult(response.getMetadataRead());
+        return submitRead(MetadataCodec.encodeRead(partition, queries), cluster.startDeadline(scheduler));
+    }
+
+    private CompletableFuture<ReadResult> submitRead(MetadataRead.Builder read, Deadline deadline) {
+        return openSession(deadline, read.getPartition()).thenCompose(session -> {
+            Request.Builder request = session.newRequest().setMetadataRead(read.setObserved(session.getObserved()));
+            return new LeaderCall(cluster, deadline, request).start().thenCompose(response -> {
+                MetadataReadResult result = response.getMetadataRead();
+                recordAnswer(session, result.getVersion(), result.getTermId(), result.getDepth());
+                return new HashRange(request.getTabletId(), result.getDepth()).contains(read.getPartition())
+                        ? CompletableFuture.completedFuture(MetadataCodec.decodeResult(result))
+                        : submitRead(read, deadline);
             });
         });
     }
@@ -130,22 +148,29 @@ public final class MetadataClient {
                 .array());
         MetadataWrite.Builder write = MetadataCodec.encodeWrite(partition, conditions, mutations, followers)
                 .setIdempotencyId(idempotencyId);
-        Deadline deadline = cluster.startDeadline(scheduler);
-        return openSession(deadline, partition).thenCompose(session -> {
-            if (MetadataCodec.streamMutations(mutations, followers).anyMatch(Mutation.PutInOutbox.class::isInstance)) {
-                write.setOutboxPartition(TabletMap.getOutboxPartition(session.groupId()));
+        boolean usesOutbox =
+                MetadataCodec.streamMutations(mutations, followers).anyMatch(Mutation.PutInOutbox.class::isInstance);
+        return routeWrite(write, usesOutbox, cluster.startDeadline(scheduler));
+    }
+
+    private CompletableFuture<List<WriteResult>> routeWrite(
+            MetadataWrite.Builder write, boolean usesOutbox, Deadline deadline) {
+        return openSession(deadline, write.getPartition()).thenCompose(session -> {
+            if (usesOutbox) {
+                write.setOutboxPartition(
+                        cluster.getMap().getOutboxPartition(session.getRange().groupId()));
             }
-            return submit(session, write, deadline);
+            return submitWrite(session, write, deadline);
         });
     }
 
-    private CompletableFuture<List<WriteResult>> submit(
-            Session session, MetadataWrite.Builder write, Deadline deadline) {
+    private CompletableFuture<List<WriteResult>> submitWrite(
+            GroupSession session, MetadataWrite.Builder write, Deadline deadline) {
         HistoryPosition observed = session.getObserved();
         write.setKnownVersion(observed.getVersion()).setObserved(observed);
         ByteString finishedId;
         while (write.getFinishedIdsCount() < MAX_FINISHED_IDS_PER_WRITE
-                && (finishedId = session.finishedIds().poll()) != null) {
+                && (finishedId = session.finishedIds.poll()) != null) {
             write.addFinishedIds(finishedId);
         }
         LeaderCall call = new LeaderCall(
@@ -160,14 +185,20 @@ public final class MetadataClient {
                                 : failure))
                 .thenCompose(response -> {
                     WriteOutcome outcome = response.getWriteOutcome();
-                    session.observePosition(outcome.getVersion(), outcome.getTermId());
+                    recordAnswer(session, outcome.getVersion(), outcome.getTermId(), outcome.getDepth());
+                    if (outcome.getKind() == WriteOutcome.Kind.MOVED) {
+                        return routeWrite(
+                                write.clearFinishedIds(),
+                                !write.getOutboxPartition().isEmpty(),
+                                deadline);
+                    }
                     if (call.hasUnresolvedCopies()) {
                         return CompletableFuture.completedFuture(decodeOutcome(outcome));
                     }
                     if (outcome.getKind() == WriteOutcome.Kind.EXPIRED) {
-                        return submit(session, write, deadline);
+                        return submitWrite(session, write, deadline);
                     }
-                    session.finishedIds().add(write.getIdempotencyId());
+                    session.finishedIds.add(write.getIdempotencyId());
                     return CompletableFuture.completedFuture(decodeOutcome(outcome));
                 });
     }
@@ -176,7 +207,7 @@ public final class MetadataClient {
         return switch (outcome.getKind()) {
             case APPLIED -> MetadataCodec.decodeApplied(outcome);
             case CONFLICT -> List.of(new WriteResult.Conflict(outcome.getConditionIndex()));
-            case HALTED, UNRECOGNIZED ->
+            case HALTED, MOVED, UNRECOGNIZED ->
                 throw new UnknownOutcomeException("unexpected write outcome " + outcome.getKindValue(), null);
             case EXPIRED -> throw new UnknownOutcomeException("the outcome of an earlier attempt has expired", null);
         };

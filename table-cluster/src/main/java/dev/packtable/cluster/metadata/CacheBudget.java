@@ -10,12 +10,17 @@ public final class CacheBudget {
     private static final long MIN_READ_BYTES = 16 << 20;
 
     private final long capacityBytes;
-    private final long shareBytes;
+    private volatile long shareBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
     public CacheBudget(long capacityBytes, int groupCount) {
         this.capacityBytes = capacityBytes;
         this.shareBytes = capacityBytes / groupCount;
+    }
+
+    /** {@code groupCount} must be positive. */
+    public void setGroupCount(int groupCount) {
+        shareBytes = capacityBytes / groupCount;
     }
 
     /** Returns how much one read may add to the cache before the next eviction. */

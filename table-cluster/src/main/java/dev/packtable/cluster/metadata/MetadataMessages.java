@@ -18,7 +18,7 @@ public final class MetadataMessages {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("the metadata write is malformed", e);
         }
-        UnknownFields.checkAbsent(write);
+        UnknownFields.checkAbsent(write, write.getSplit());
         checkConditionsKnown(write.getChecksList());
         checkMutationsKnown(write.getChangesList());
         for (MetadataWrite.Follower follower : write.getFollowersList()) {

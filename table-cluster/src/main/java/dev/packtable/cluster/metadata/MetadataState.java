@@ -1,5 +1,6 @@
 package dev.packtable.cluster.metadata;
 
+import dev.packtable.cluster.proto.GroupSplit;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataCell;
 import dev.packtable.cluster.proto.MetadataRead;
@@ -15,6 +16,7 @@ import dev.packtable.cluster.storage.StoreReader;
 import dev.packtable.table.Counters;
 import dev.packtable.table.MetadataTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -37,20 +39,30 @@ public final class MetadataState {
 
     private static final int NO_CONFLICT = -1;
 
+    private final long groupId;
     private final StateKeys keys;
     private final SummaryRecord.Builder summary;
     private final TermHistory terms;
     private final RecentOutcomes outcomes;
     private final PartitionCache partitions;
     private final long maxReadBytes;
+    private final long[] bucketBytes = new long[HashRange.BUCKET_COUNT];
+    private final List<ChildState> newChildren = new ArrayList<>();
+    private HashRange range;
     private boolean termsChanged;
     private long changedBytes;
 
     /** Opens the group's last checkpoint in {@code store}, or an empty state if the store has no key of the group. */
     public MetadataState(StoreReader store, long groupId, CacheBudget budget) {
+        this.groupId = groupId;
         keys = new StateKeys(groupId);
         maxReadBytes = budget.getMaxReadBytes();
         summary = readSummary(store, keys).toBuilder();
+        range = StateSummary.computeRange(groupId, summary);
+        for (int bucket = 0; bucket < summary.getBucketBytesCount(); bucket++) {
+            bucketBytes[bucket] = summary.getBucketBytes(bucket);
+        }
+        summary.clearBucketBytes();
         terms = TermHistory.readStored(store, keys);
         outcomes = new RecentOutcomes(store, keys, getVersion());
         partitions = new PartitionCache(store, keys, budget, getVersion());
@@ -92,6 +104,9 @@ public final class MetadataState {
 
     /** Throws {@link ReadTooLargeException} if a query would load twice the capacity of the cache. */
     public MetadataReadResult read(MetadataRead read) {
+        if (!range.contains(read.getPartition())) {
+            return newReadResult().build();
+        }
         return partitions.usePartition(read.getPartition(), partition -> {
             MetadataReadResult.Builder result = newReadResult();
             for (MetadataRead.Query query : read.getQueriesList()) {
@@ -105,7 +120,7 @@ public final class MetadataState {
     /** Like {@link #read}, but never blocks. Returns null if it would need the store, or has over {@code maxCellCount} matches. */
     public @Nullable MetadataReadResult tryReadCached(MetadataRead read, int maxCellCount) {
         Partition partition = partitions.findCached(read.getPartition());
-        if (partition == null) {
+        if (partition == null || !range.contains(read.getPartition())) {
             return null;
         }
         MetadataReadResult.Builder result = newReadResult();
@@ -123,7 +138,10 @@ public final class MetadataState {
     }
 
     private MetadataReadResult.Builder newReadResult() {
-        return MetadataReadResult.newBuilder().setVersion(getVersion()).setTermId(terms.getLastTermId());
+        return MetadataReadResult.newBuilder()
+                .setVersion(getVersion())
+                .setDepth(range.depth())
+                .setTermId(terms.getLastTermId());
     }
 
     /** Applies the log entry at {@code index}. A write without an idempotency ID is not deduplicated. */
@@ -140,9 +158,12 @@ public final class MetadataState {
             summary.setHalted(true);
             return newOutcome(WriteOutcome.Kind.HALTED).build();
         }
+        if (write.getSplit().getDepth() == range.depth() + 1) {
+            applySplit(write.getSplit().toBuilder().setLogIndex(index).build());
+        }
         write.getFinishedIdsList().forEach(outcomes::remove);
         if (write.getIdempotencyId().isEmpty()) {
-            return execute(write);
+            return range.contains(write.getPartition()) ? execute(write) : createMovedOutcome();
         }
         WriteOutcome recorded = outcomes.findOutcome(write.getIdempotencyId());
         if (recorded != null) {
@@ -151,12 +172,57 @@ public final class MetadataState {
         if (write.getKnownVersion() < summary.getExpiredVersion()) {
             return newOutcome(WriteOutcome.Kind.EXPIRED).build();
         }
+        if (!range.contains(write.getPartition())) {
+            return createMovedOutcome();
+        }
         WriteOutcome outcome = execute(write);
         long droppedVersion = outcomes.add(write.getIdempotencyId(), outcome);
         if (droppedVersion != 0) {
             summary.setExpiredVersion(droppedVersion);
         }
         return outcome;
+    }
+
+    private WriteOutcome createMovedOutcome() {
+        return newOutcome(WriteOutcome.Kind.MOVED).setDepth(range.depth()).build();
+    }
+
+    /**
+     * The child continues from this version and history. The outcomes stay here, since a client retries a write in this group
+     * until it is told that the partition has moved.
+     */
+    private void applySplit(GroupSplit split) {
+        range = new HashRange(groupId, split.getDepth());
+        SummaryRecord.Builder child =
+                summary.clone().clearSplits().clearExpiredVersion().clearSizeBytes();
+        for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
+            long movedBytes = range.containsSuffix(bucket) ? 0 : bucketBytes[bucket];
+            bucketBytes[bucket] -= movedBytes;
+            child.addBucketBytes(movedBytes).setSizeBytes(child.getSizeBytes() + movedBytes);
+        }
+        summary.addSplits(split).setSizeBytes(summary.getSizeBytes() - child.getSizeBytes());
+        StateKeys childKeys = new StateKeys(range.getChildId(split.getDepth()));
+        Batch checkpoint = new Batch().put(childKeys.ofSummary(), child.build().toByteArray());
+        terms.putStored(checkpoint, childKeys);
+        newChildren.add(new ChildState(split, checkpoint));
+    }
+
+    /** Applies the splits up to {@code depth} that the log lacks, at {@code index}. Their children have no voters. */
+    public void forceSplits(long index, int depth) {
+        summary.setAppliedIndex(index);
+        while (range.depth() < depth) {
+            applySplit(GroupSplit.newBuilder()
+                    .setDepth(range.depth() + 1)
+                    .setLogIndex(index)
+                    .build());
+        }
+    }
+
+    /** Returns the results of the splits since the last call. */
+    public List<ChildState> takeChildren() {
+        List<ChildState> children = List.copyOf(newChildren);
+        newChildren.clear();
+        return children;
     }
 
     private WriteOutcome execute(MetadataWrite write) {
@@ -210,7 +276,7 @@ public final class MetadataState {
             if (change.hasPut()) {
                 putCell(partition, addVersion(change.getPut().toBuilder()));
             } else if (change.hasDelete()) {
-                partition.delete(change.getDelete(), getVersion(), this::recordDeletion);
+                partition.delete(change.getDelete(), getVersion(), cell -> recordDeletion(partition, cell));
             } else if (change.hasIncrement()) {
                 counterValue = OptionalLong.of(incrementCounter(partition, change.getIncrement()));
             } else {
@@ -266,13 +332,17 @@ public final class MetadataState {
 
     private void putCell(Partition partition, MetadataCell cell) {
         MetadataCell replaced = partition.put(cell);
-        summary.setSizeBytes(
-                summary.getSizeBytes() + getSizeBytes(cell) - (replaced == null ? 0 : getSizeBytes(replaced)));
+        addSizeBytes(partition, getSizeBytes(cell) - (replaced == null ? 0 : getSizeBytes(replaced)));
         changedBytes += CHANGE_OVERHEAD_BYTES + getSizeBytes(cell);
     }
 
-    private void recordDeletion(MetadataCell cell) {
-        summary.setSizeBytes(summary.getSizeBytes() - getSizeBytes(cell));
+    private void addSizeBytes(Partition partition, int deltaBytes) {
+        summary.setSizeBytes(summary.getSizeBytes() + deltaBytes);
+        bucketBytes[partition.getBucket()] += deltaBytes;
+    }
+
+    private void recordDeletion(Partition partition, MetadataCell cell) {
+        addSizeBytes(partition, -getSizeBytes(cell));
         changedBytes += CHANGE_OVERHEAD_BYTES + cell.getKey().size();
     }
 
@@ -289,7 +359,9 @@ public final class MetadataState {
      * order, and call {@link #releaseChanges} with the current version once this one is durable.
      */
     public Batch createCheckpoint() {
-        Batch batch = new Batch().put(keys.ofSummary(), summary.build().toByteArray());
+        SummaryRecord.Builder stored = summary.clone();
+        Arrays.stream(bucketBytes).forEach(stored::addBucketBytes);
+        Batch batch = new Batch().put(keys.ofSummary(), stored.build().toByteArray());
         if (termsChanged) {
             terms.putStored(batch, keys);
         }

@@ -69,6 +69,10 @@ final class Partition {
         return OVERHEAD_BYTES + Math.max(0, cells.getHeapBytes() - pinnedBytes) + loadedRanges.getHeapBytes();
     }
 
+    int getBucket() {
+        return keys.getBucket();
+    }
+
     boolean hasChanges() {
         return !changes.isEmpty();
     }

@@ -7,6 +7,7 @@ import dev.packtable.cluster.proto.MetadataSnapshotChunk;
 import dev.packtable.cluster.proto.SummaryRecord;
 import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.cluster.storage.Batch;
+import java.util.Collections;
 
 /** Turns the chunks of one snapshot, one at a time, into the stored state of a group that has none. Not thread-safe. */
 public final class SnapshotDecoder {
@@ -15,7 +16,9 @@ public final class SnapshotDecoder {
 
     public SnapshotDecoder(long groupId, long snapshotIndex) {
         keys = new StateKeys(groupId);
-        summary = SummaryRecord.newBuilder().setAppliedIndex(snapshotIndex);
+        summary = SummaryRecord.newBuilder()
+                .setAppliedIndex(snapshotIndex)
+                .addAllBucketBytes(Collections.nCopies(HashRange.BUCKET_COUNT, 0L));
     }
 
     /** Returns the position and the history of a snapshot. Throws like {@link #decodeChunk}. */
@@ -26,6 +29,7 @@ public final class SnapshotDecoder {
                         .setAppliedIndex(snapshotIndex)
                         .setVersionOffset(chunk.getVersionOffset())
                         .setFollowerCount(chunk.getFollowerCount())
+                        .addAllSplits(chunk.getSplitsList())
                         .build(),
                 new TermHistory(chunk.getTermStartsList()));
     }
@@ -39,6 +43,7 @@ public final class SnapshotDecoder {
         MetadataSnapshotChunk chunk = parseChunk(serialized);
         Batch batch = new Batch();
         summary.setHalted(summary.getHalted() || chunk.getHalted())
+                .addAllSplits(chunk.getSplitsList())
                 .setExpiredVersion(Math.max(summary.getExpiredVersion(), chunk.getExpiredVersion()))
                 .setFollowerCount(Math.max(summary.getFollowerCount(), chunk.getFollowerCount()))
                 .setVersionOffset(Math.max(summary.getVersionOffset(), chunk.getVersionOffset()));
@@ -49,11 +54,13 @@ public final class SnapshotDecoder {
         for (MetadataSnapshotChunk.PartitionCells partition : chunk.getPartitionsList()) {
             UnknownFields.checkAbsent(partition);
             StateKeys.PartitionKeys partitionKeys = keys.ofPartition(partition.getPartition());
+            int bucket = partitionKeys.getBucket();
             for (MetadataCell cell : partition.getCellsList()) {
                 UnknownFields.checkAbsent(cell);
                 partitionKeys.putCell(batch, cell);
                 summary.setLastWriteVersion(Math.max(summary.getLastWriteVersion(), cell.getVersion()))
-                        .setSizeBytes(summary.getSizeBytes() + MetadataState.getSizeBytes(cell));
+                        .setSizeBytes(summary.getSizeBytes() + MetadataState.getSizeBytes(cell))
+                        .setBucketBytes(bucket, summary.getBucketBytes(bucket) + MetadataState.getSizeBytes(cell));
             }
         }
         return batch.put(keys.ofSummary(), summary.build().toByteArray());

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class SnapshotEncoder {
     private final StoreReader checkpoint;
+    private final long groupId;
     private final StateKeys keys;
     private final int chunkBytes;
     private final List<byte[]> chunkStarts = new ArrayList<>();
@@ -21,6 +22,7 @@ public final class SnapshotEncoder {
     /** {@code checkpoint} must not change. */
     public SnapshotEncoder(StoreReader checkpoint, long groupId, int chunkBytes) {
         this.checkpoint = checkpoint;
+        this.groupId = groupId;
         this.keys = new StateKeys(groupId);
         this.chunkBytes = chunkBytes;
         chunkStarts.add(keys.ofFirstCell());
@@ -30,7 +32,7 @@ public final class SnapshotEncoder {
     public boolean findNextChunk() {
         int knownCount = chunkStarts.size();
         AtomicLong sizeBytes = new AtomicLong();
-        checkpoint.scan(chunkStarts.getLast(), keys.ofCellsEnd(), (key, value) -> {
+        checkpoint.scan(chunkStarts.getLast(), readCellsEnd(), (key, value) -> {
             boolean isFull = sizeBytes.getAndAdd(key.length + value.length) >= chunkBytes;
             if (isFull) {
                 chunkStarts.add(key);
@@ -38,6 +40,11 @@ public final class SnapshotEncoder {
             return !isFull;
         });
         return chunkStarts.size() > knownCount;
+    }
+
+    private byte[] readCellsEnd() {
+        return keys.ofCellsEnd(StateSummary.computeRange(groupId, MetadataState.readSummary(checkpoint, keys))
+                .depth());
     }
 
     /** Returns at least 1. */
@@ -53,10 +60,11 @@ public final class SnapshotEncoder {
                     .setVersionOffset(summary.getVersionOffset())
                     .setFollowerCount(summary.getFollowerCount())
                     .setHalted(summary.getHalted())
+                    .addAllSplits(summary.getSplitsList())
                     .addAllTermStarts(TermHistory.readStored(checkpoint, keys).getTermStarts())
                     .addAllOutcomes(RecentOutcomes.readStored(checkpoint, keys));
         }
-        byte[] end = chunkIndex + 1 < chunkStarts.size() ? chunkStarts.get(chunkIndex + 1) : keys.ofCellsEnd();
+        byte[] end = chunkIndex + 1 < chunkStarts.size() ? chunkStarts.get(chunkIndex + 1) : readCellsEnd();
         checkpoint.scan(chunkStarts.get(chunkIndex), end, (key, value) -> {
             ByteString name = StateKeys.decodePartitionName(key);
             int lastIndex = chunk.getPartitionsCount() - 1;

@@ -7,21 +7,17 @@ import dev.packtable.cluster.storage.Batch;
 import dev.packtable.table.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * The keys of one group's state in the Raft store. docs/replicated-table.md lists them.
  *
- * <p>Partitions are sorted by the bits of their hash that the choice of a group does not use, lowest bit first. A group that
- * is split by the next of those bits therefore divides into two contiguous ranges of each kind of key.
+ * <p>Cells are stored under the ID of their {@linkplain HashRange root}, and sorted by their partition's suffix, lowest bit
+ * first. Each group therefore has one contiguous range of each kind of key, and a split copies nothing.
  */
 @SuppressWarnings("ByteBufferBackingArray") // startKey allocates each buffer.
 public final class StateKeys {
     /** The first byte of every key. */
     public static final byte PREFIX = 6;
-
-    /** The number of groups into which the hash first divides the partitions. It is part of the stored format. */
-    private static final int INITIAL_GROUP_COUNT = 24;
 
     private static final byte SUMMARY = 0;
     private static final byte TERMS = 1;
@@ -37,6 +33,10 @@ public final class StateKeys {
 
         private PartitionKeys(byte[] prefix) {
             this.prefix = prefix;
+        }
+
+        int getBucket() {
+            return Integer.reverse(ByteBuffer.wrap(prefix).getInt(KIND_END_OFFSET)) % HashRange.BUCKET_COUNT;
         }
 
         byte[] ofCell(ByteString key) {
@@ -82,9 +82,11 @@ public final class StateKeys {
         this.groupId = Math.toIntExact(groupId);
     }
 
-    /** Adds the deletion of the group's whole state to {@code batch}. */
-    public Batch deleteAll(Batch batch) {
-        return batch.deleteRange(ofSummary(), new StateKeys(groupId + 1L).ofSummary());
+    /** Adds the deletion of the whole state of the group, which has {@code depth}, to {@code batch}. */
+    public Batch deleteAll(Batch batch, int depth) {
+        return batch.deleteRange(ofSummary(), startKey(CELL, 0).array())
+                .deleteRange(ofRangeStart(CELL), ofRangeEnd(CELL, depth))
+                .deleteRange(ofRangeStart(VERSION), ofRangeEnd(VERSION, depth));
     }
 
     byte[] ofSummary() {
@@ -100,18 +102,31 @@ public final class StateKeys {
     }
 
     byte[] ofFirstCell() {
-        return startKey(CELL, 0).array();
+        return ofRangeStart(CELL);
     }
 
-    byte[] ofCellsEnd() {
-        return startKey(VERSION, 0).array();
+    byte[] ofCellsEnd(int depth) {
+        return ofRangeEnd(CELL, depth);
+    }
+
+    private byte[] ofRangeStart(byte kind) {
+        return startRootKey(kind, Integer.BYTES)
+                .putInt(Integer.reverse(HashRange.getSuffix(groupId)))
+                .array();
+    }
+
+    private byte[] ofRangeEnd(byte kind, int depth) {
+        byte[] key = ofRangeStart(kind);
+        // The last range of a root ends where the sum carries into the kind.
+        int offset = key.length - Long.BYTES;
+        ByteBuffer buffer = ByteBuffer.wrap(key);
+        buffer.putLong(offset, buffer.getLong(offset) + (1L << (Integer.SIZE - depth)));
+        return key;
     }
 
     PartitionKeys ofPartition(ByteString name) {
-        CRC32C hash = new CRC32C();
-        hash.update(name.toByteArray());
-        ByteBuffer prefix = startKey(CELL, 2 * Integer.BYTES + name.size())
-                .putInt(Integer.reverse((int) (hash.getValue() / INITIAL_GROUP_COUNT)))
+        ByteBuffer prefix = startRootKey(CELL, 2 * Integer.BYTES + name.size())
+                .putInt(Integer.reverse(HashRange.ofNewGroup(groupId).computeSuffix(name)))
                 .putInt(name.size());
         name.copyTo(prefix);
         return new PartitionKeys(prefix.array());
@@ -136,6 +151,10 @@ public final class StateKeys {
                 .setVersion(ByteBuffer.wrap(storedValue).getLong())
                 .setValue(UnsafeByteOperations.unsafeWrap(storedValue, Long.BYTES, storedValue.length - Long.BYTES))
                 .build();
+    }
+
+    private ByteBuffer startRootKey(byte kind, int suffixBytes) {
+        return startKey(kind, suffixBytes).putInt(1, HashRange.getRootId(groupId));
     }
 
     private ByteBuffer startKey(byte kind, int suffixBytes) {

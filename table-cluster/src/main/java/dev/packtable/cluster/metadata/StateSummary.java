@@ -1,5 +1,6 @@
 package dev.packtable.cluster.metadata;
 
+import dev.packtable.cluster.proto.GroupSplit;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.SummaryRecord;
 import dev.packtable.cluster.proto.SummaryRecordOrBuilder;
@@ -37,6 +38,19 @@ public final class StateSummary {
     /** Returns the version of the last write that changed a cell. A snapshot does not record that of a delete. */
     public long getLastWriteVersion() {
         return record.getLastWriteVersion();
+    }
+
+    public HashRange getRange(long groupId) {
+        return computeRange(groupId, record);
+    }
+
+    static HashRange computeRange(long groupId, SummaryRecordOrBuilder summary) {
+        return new HashRange(groupId, HashRange.ofNewGroup(groupId).depth() + summary.getSplitsCount());
+    }
+
+    /** Returns the splits of which this group is the parent, oldest first. */
+    public List<GroupSplit> getSplits() {
+        return record.getSplitsList();
     }
 
     /** Returns the size of all keys and values. */

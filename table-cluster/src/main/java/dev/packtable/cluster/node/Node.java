@@ -413,6 +413,7 @@ public final class Node {
             // The source of a move leaves its group before the map says so. One that has lost its disk is not rebuilt,
             // so the tablet lacks a replica until the move ends.
             boolean isExempt = !tablet.getReplicas().contains(nodeId)
+                    || tablet.isSplitPending()
                     || (!tablet.getTargetReplicas().contains(nodeId) && caughtUpTabletIds.contains(tablet.getId()));
             ready &= replica.getCaughtUp() || isExempt;
         }

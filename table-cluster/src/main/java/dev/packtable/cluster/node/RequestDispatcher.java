@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.content.ContentService;
 import dev.packtable.cluster.metadata.MetadataMessages;
+import dev.packtable.cluster.placement.GroupSplitPlanner;
 import dev.packtable.cluster.placement.MapEditor;
+import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.ZoneTolerance;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
@@ -111,7 +113,8 @@ public final class RequestDispatcher implements RequestHandler {
                     case PULL_HINTS -> request.getPullHints();
                     case REGISTER_NODE -> request.getRegisterNode();
                     case RECOVER_TABLET -> request.getRecoverTablet();
-                    case PING, REMOVE_NODE, ABANDON_NODE, RAISE_CLUSTER_VERSION, BODY_NOT_SET -> request;
+                    case PING, REMOVE_NODE, ABANDON_NODE, RAISE_CLUSTER_VERSION, SPLIT_METADATA, BODY_NOT_SET ->
+                        request;
                 });
         request.getMetadataRead().getQueriesList().forEach(query -> UnknownFields.checkAbsent(query, query.getRange()));
         request.getWriteCells().getCellsList().forEach(UnknownFields::checkAbsent);
@@ -138,7 +141,12 @@ public final class RequestDispatcher implements RequestHandler {
                 yield OK;
             }
             case JOIN_GROUP -> {
-                node.raft.admitMember(node.content.getMap().getTablet(groupId), request.getJoinGroup());
+                Tablet tablet = node.content.getMap().findTablet(groupId);
+                if (tablet == null) {
+                    // The status INVALID would tell the sender that it has been removed.
+                    throw RpcException.ofRefusal("this node's tablet map does not have group " + groupId + " yet");
+                }
+                node.raft.admitMember(tablet, request.getJoinGroup());
                 yield OK;
             }
             case METADATA_READ ->
@@ -154,6 +162,8 @@ public final class RequestDispatcher implements RequestHandler {
                         Response.newBuilder().setPong(node.answerPing(request.getPing(), request.getClusterId()))));
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
             case RAISE_CLUSTER_VERSION -> raiseClusterVersion(request.getRaiseClusterVersion());
+            case SPLIT_METADATA ->
+                updateMap(editor -> GroupSplitPlanner.requestSplit(editor, request.getSplitMetadata()));
             case ABANDON_NODE -> removeNode(request, request.getAbandonNode(), MapEditor::abandonNode);
             case REMOVE_NODE -> removeNode(request, request.getRemoveNode(), MapEditor::drainNode);
             case RECOVER_TABLET ->

@@ -128,6 +128,12 @@ final class TabletRecovery {
         }
         ReplicaReport survivor = reports.getReplicaReport(tablet, survivorId);
         for (String nodeId : tablet.getHosts()) {
+            long ancestorId = reports.getReplicaReport(tablet, nodeId).getAncestorTabletId();
+            if (ancestorId != 0 && survivor.getLastLogIndex() == 0) {
+                throw new IllegalArgumentException(
+                        "node %s has the cells of %s in tablet %d, which has not finished its split; recover that tablet first, unless it has a quorum"
+                                .formatted(nodeId, tablet, ancestorId));
+            }
             if (reports.getCompletenessOrder(tablet).compare(reports.getReplicaReport(tablet, nodeId), survivor) > 0) {
                 throw new IllegalArgumentException(
                         "node %s has more of %s than node %s; repeat the command on a machine that reaches both"

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.placement;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.TabletRecord;
@@ -20,10 +21,7 @@ public final class InitialMap {
     private InitialMap() {}
 
     public static TabletMap create(List<NodeRecord> initialMembers) {
-        return create(
-                initialMembers,
-                TabletMap.METADATA_GROUP_COUNT,
-                Math.max(MIN_TABLETS_PER_TABLE, 2 * initialMembers.size()));
+        return create(initialMembers, HashRange.ROOT_COUNT, Math.max(MIN_TABLETS_PER_TABLE, 2 * initialMembers.size()));
     }
 
     public static TabletMap create(List<NodeRecord> initialMembers, int metadataGroupCount, int tabletsPerTable) {

@@ -169,6 +169,24 @@ public final class MapEditor {
                 tablet.getRecord().toBuilder().setId(tabletId).setEpoch(epoch).setStartKey(splitKey));
     }
 
+    /** Adds the next metadata group on the replicas of {@code parent}, whose leader then appends the split to its log. */
+    void startGroupSplit(Tablet parent, long childId) {
+        // The new epoch voids the reports that describe the parent's former range.
+        editTablet(parent);
+        changedTablets.put(
+                childId,
+                TabletRecord.newBuilder()
+                        .setId(childId)
+                        .setEpoch(epoch)
+                        .addAllReplicas(parent.getReplicas())
+                        .setSkippedVersionCount(parent.getRecord().getSkippedVersionCount())
+                        .setSplitPending(true));
+    }
+
+    void finishGroupSplit(Tablet child) {
+        editTablet(child).clearSplitPending();
+    }
+
     /** Declares what {@code survivorId} holds to be the whole tablet. This can lose acknowledged writes. */
     public void recoverTablet(long tabletId, String survivorId, boolean isLossless) {
         Tablet tablet = base.getTablet(tabletId);
@@ -180,6 +198,10 @@ public final class MapEditor {
                 .setLossyRecovery(!isLossless && ClusterVersion.V3.isEnabledAt(clusterVersion));
         if (!tablet.isContent() && ClusterVersion.V3.isEnabledAt(clusterVersion)) {
             record.setSkippedVersionCount(record.getSkippedVersionCount() + MetadataState.getVersionSkip(!isLossless));
+        }
+        if (!tablet.isContent() && base.isSplitting(tabletId)) {
+            // The survivor applies the split even if its log lacks it.
+            finishGroupSplit(base.findPendingChild().orElseThrow());
         }
         if (!tablet.isContent() && tabletId != TabletMap.PLACEMENT_GROUP_ID) {
             // The recovered metadata can refer to former garbage. New epochs make replicas refuse the deletes in

@@ -159,11 +159,19 @@ final class MovePlanner {
                     .min(Comparator.comparing(reports::isReachable))
                     .orElse(null);
             boolean needsReplica = sourceId != null || tablet.getReplicas().size() < TabletMap.REPLICATION_FACTOR;
-            if (needsReplica && !tablet.isMoving() && reports.countVoting(tablet) >= tablet.getCatchUpSourceCount()) {
+            if (needsReplica
+                    && !tablet.isMoving()
+                    && !isInSplit(tablet)
+                    && reports.countVoting(tablet) >= tablet.getCatchUpSourceCount()) {
                 loads.selectNode(tablet, getPeers(tablet, sourceId), listNodesWithSpace(tablet))
                         .ifPresent(destination -> startMove(tablet, sourceId, destination.getId()));
             }
         }
+    }
+
+    /** The parent's voters become the child's, so both keep their replicas until the child has a leader. */
+    private boolean isInSplit(Tablet tablet) {
+        return tablet.isSplitPending() || map.isSplitting(tablet.getId());
     }
 
     void balanceLoad() {
@@ -173,7 +181,7 @@ final class MovePlanner {
             return;
         }
         map.getTablets().stream()
-                .filter(tablet -> !editor.isChanged(tablet) && reports.isConverged(tablet))
+                .filter(tablet -> !editor.isChanged(tablet) && !isInSplit(tablet) && reports.isConverged(tablet))
                 .map(tablet -> Map.entry(tablet, -getLoad(tablet)))
                 .sorted(Map.Entry.comparingByValue())
                 .forEach(largestFirst -> improvePlacement(largestFirst.getKey()));

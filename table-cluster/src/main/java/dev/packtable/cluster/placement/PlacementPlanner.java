@@ -23,8 +23,9 @@ public final class PlacementPlanner {
         moves.endMoves();
         moves.restoreReplicas();
         SplitPlanner.splitTablets(editor, reports, tabletSplitBytes);
+        GroupSplitPlanner.planSplit(editor, reports, tabletSplitBytes);
         moves.balanceLoad();
-        if (!editor.hasChanges()) {
+        if (!editor.hasChanges() && editor.getBase().findPendingChild().isEmpty()) {
             balanceLeaders(editor, reports);
         }
     }

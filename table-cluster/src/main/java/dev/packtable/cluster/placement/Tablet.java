@@ -60,6 +60,11 @@ public final class Tablet {
         return record.getReplicasList();
     }
 
+    /** Returns whether the parent of this metadata group may still have its partitions. */
+    public boolean isSplitPending() {
+        return record.getSplitPending();
+    }
+
     public boolean isMoving() {
         return record.getNextReplicasCount() > 0;
     }

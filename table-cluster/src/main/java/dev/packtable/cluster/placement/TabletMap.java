@@ -3,6 +3,7 @@ package dev.packtable.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
@@ -19,19 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable, indexed view of one epoch of the tablet map. */
 public final class TabletMap {
     public static final long PLACEMENT_GROUP_ID = 0;
-    /** Metadata groups have the IDs from 1 to this. It is part of the stored format. */
-    public static final int METADATA_GROUP_COUNT = 24;
 
     public static final int REPLICATION_FACTOR = 3;
 
@@ -41,6 +40,8 @@ public final class TabletMap {
     private final Map<String, List<Tablet>> hostedTablets = new HashMap<>();
     private final NavigableMap<ByteString, Tablet> contentTablets = new TreeMap<>(KeyRange.KEY_ORDER);
     private final Map<String, Long> recoveryEpochsByTable = new HashMap<>();
+
+    private final int rootCount;
 
     public TabletMap(MapRecord record) {
         this.record = record;
@@ -57,6 +58,11 @@ public final class TabletMap {
                 contentTablets.put(tablet.getStartKey(), tablet);
             }
         }
+        rootCount = (int) tablets.values().stream()
+                .filter(tablet -> !tablet.isContent()
+                        && tablet.getId() != PLACEMENT_GROUP_ID
+                        && HashRange.getSuffix(tablet.getId()) == 0)
+                .count();
     }
 
     public MapRecord getRecord() {
@@ -160,22 +166,64 @@ public final class TabletMap {
         return requireNonNull(contentTablets.floorEntry(key)).getValue();
     }
 
+    /** Returns the number of metadata groups with which the cluster was created. */
+    public int getRootCount() {
+        return rootCount;
+    }
+
+    /** Returns the child of the split in progress. There is at most one, the newest group. */
+    public Optional<Tablet> findPendingChild() {
+        return Optional.ofNullable(findTablet(HashRange.getGroupId(getMetadataGroupCount() - 1, rootCount)))
+                .filter(Tablet::isSplitPending);
+    }
+
+    /** Returns the range that a Raft group has once the split in progress, if any, has finished. */
+    public HashRange getRange(long groupId) {
+        int depth = HashRange.ofNewGroup(groupId).depth();
+        while (tablets.containsKey(new HashRange(groupId, depth).getChildId(depth + 1))) {
+            depth++;
+        }
+        return new HashRange(groupId, depth);
+    }
+
+    /** Like {@link #getRange}, but ignores a split that the group may not have committed yet. */
+    public HashRange getSettledRange(long groupId) {
+        return isSplitting(groupId) ? new HashRange(groupId, getRange(groupId).depth() - 1) : getRange(groupId);
+    }
+
+    /** Returns whether the group is the parent in the split in progress. */
+    public boolean isSplitting(long groupId) {
+        return findPendingChild()
+                .filter(child -> HashRange.getParentId(child.getId()) == groupId)
+                .isPresent();
+    }
+
+    /** Includes the child of a split in progress. */
     public int getMetadataGroupCount() {
         return tablets.size() - contentTablets.size() - 1;
     }
 
-    public static ByteString getOutboxPartition(long metadataGroupId) {
-        return Outbox.getPartition(Math.toIntExact(metadataGroupId - 1));
+    public ByteString getOutboxPartition(long metadataGroupId) {
+        return Outbox.getPartition(HashRange.getIndex(metadataGroupId, rootCount));
     }
 
+    /** Returns the group that has {@code partition} once the split in progress, if any, has finished. */
     public long getMetadataGroupId(ByteString partition) {
+        HashRange range = getRange(getFirstGroupId(partition));
+        while (!range.contains(partition)) {
+            range = getRange(range.getChildId(partition));
+        }
+        return range.groupId();
+    }
+
+    /** Returns the group that had {@code partition} before any split. That of an outbox may be newer than this map. */
+    public long getFirstGroupId(ByteString partition) {
         OptionalInt outboxIndex = Outbox.findTabletIndex(partition);
         if (outboxIndex.isPresent()) {
-            return 1L + Objects.checkIndex(outboxIndex.getAsInt(), getMetadataGroupCount());
+            return HashRange.getGroupId(
+                    Objects.checkIndex(outboxIndex.getAsInt(), rootCount * HashRange.BUCKET_COUNT), rootCount);
         }
-        CRC32C hash = new CRC32C();
-        hash.update(partition.toByteArray());
-        return 1 + hash.getValue() % getMetadataGroupCount();
+        return 1 + HashRange.computeHash(partition) % rootCount;
     }
 
     public <T> Map<Tablet, List<T>> groupByTablet(List<T> items, Function<T, ByteString> keyFunction) {

@@ -39,14 +39,16 @@ final class CatchUpSender {
     private static final class Transfer {
         final CheckpointReader reader;
         final int term;
+        final int depth;
 
         /** Empty until the chunks have been counted. */
         SnapshotChunkRecord header = StoredReplica.NO_HEADER;
 
         long flowSequence;
 
-        Transfer(CheckpointReader reader, int term) {
+        Transfer(CheckpointReader reader, int term, int depth) {
             this.reader = reader;
+            this.depth = depth;
             this.term = term;
         }
     }
@@ -55,6 +57,9 @@ final class CatchUpSender {
     private final RaftContext context;
     private final Consumer<Throwable> onFailure;
     private final Map<Endpoint, Transfer> transfers = new LinkedHashMap<>();
+
+    /** The depth of the last durable checkpoint. A follower that was created after a split refuses an earlier snapshot. */
+    private int durableDepth;
 
     CatchUpSender(RaftReplica replica, RaftContext context, Consumer<Throwable> onFailure) {
         this.replica = replica;
@@ -107,6 +112,15 @@ final class CatchUpSender {
         return failure.toBuilder().setLogIndex(follower.nextIndex()).build();
     }
 
+    /** Returns whether a follower whose log ends at {@code lastIndex} would apply writes to partitions that have moved. */
+    boolean needsSnapshot(long lastIndex) {
+        return lastIndex == 0 && getDepth() > 0;
+    }
+
+    private int getDepth() {
+        return replica.getLog().getRecord().getDepth();
+    }
+
     /** Sends what {@code target} needs next, in place of MicroRaft's message with the number {@code flowSequence}. */
     void sendNextMessage(Endpoint target, long flowSequence) {
         closeFinishedTransfers();
@@ -117,7 +131,7 @@ final class CatchUpSender {
         long previousIndex = follower.nextIndex() - 1;
         if (!isLive(follower)) {
             sendHeartbeat(target, flowSequence);
-        } else if (previousIndex >= replica.getLog().getStart().index()) {
+        } else if (previousIndex >= replica.getLog().getStart().index() && !needsSnapshot(previousIndex)) {
             // Like MicroRaft, it sends no entries until the logs are known to match.
             boolean isMatched = previousIndex == 0 || follower.matchIndex() > 0;
             long lastIndex =
@@ -206,8 +220,8 @@ final class CatchUpSender {
     }
 
     private Transfer startTransfer(Endpoint target) {
-        Transfer transfer =
-                new Transfer(new CheckpointReader(context, replica.getLog().getRecord()), replica.getTerm());
+        Transfer transfer = new Transfer(
+                new CheckpointReader(context, replica.getLog().getRecord()), replica.getTerm(), durableDepth);
         runIfActive(target, transfer, transfer.reader.getHeader(), header -> {
             if (header.getIndex() == 0) {
                 // This replica is still importing a snapshot itself.
@@ -291,6 +305,14 @@ final class CatchUpSender {
                         });
     }
 
+    /** Called after each checkpoint. */
+    void recordCheckpoint() {
+        int depth = getDepth();
+        if (depth != durableDepth) {
+            replica.getLog().runWhenDurable(() -> durableDepth = depth);
+        }
+    }
+
     /** Called periodically, and when the replica stops. */
     void closeFinishedTransfers() {
         transfers.entrySet().removeIf(entry -> {
@@ -298,6 +320,7 @@ final class CatchUpSender {
             FollowerState follower = findFollower(entry.getKey(), transfer.term);
             boolean isFinished = follower == null
                     || !isLive(follower)
+                    || transfer.depth < durableDepth
                     || (transfer.header.getIndex() > 0 && follower.matchIndex() >= transfer.header.getIndex());
             if (isFinished) {
                 transfer.reader.close();

@@ -4,10 +4,15 @@ import dev.packtable.cluster.proto.EndpointRecord;
 import io.microraft.RaftEndpoint;
 import java.util.Collection;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** One membership of a node in a group. Initial members have the token 0, and every later membership has a random one. */
 record Endpoint(String nodeId, long token) implements RaftEndpoint {
     static final long INITIAL_MEMBER_TOKEN = 0;
+
+    static long createToken(RandomGenerator random) {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
 
     static Endpoint of(EndpointRecord record) {
         return new Endpoint(record.getNodeId(), record.getToken());

@@ -1,5 +1,6 @@
 package dev.packtable.cluster.raft;
 
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.storage.SequencedStore;
 import dev.packtable.cluster.storage.Watermark;
@@ -12,7 +13,12 @@ import java.util.List;
  * <p>A group's watermark is the {@link SequencedStore#getGenerationStart} of the store that raised it, plus the lowest
  * tablet epoch in which a replica may have been created to resume. So it applies only to the stores before that one.
  */
-final class FormerReplicas {
+public final class FormerReplicas {
+    private static final int WATERMARKS_PER_SUFFIX = 1 + HashRange.ROOT_COUNT;
+
+    /** Enough for every group that splits can create. */
+    public static final int WATERMARK_COUNT = WATERMARKS_PER_SUFFIX * HashRange.BUCKET_COUNT;
+
     private final SequencedStore store;
     private final List<Watermark> groupWatermarks;
 
@@ -41,7 +47,12 @@ final class FormerReplicas {
                         > SequencedStore.toGenerationStart(store.getBootWatermark()) + replica.getCreatedEpoch();
     }
 
+    /** For a group of which this store has had no replica, returns whether another store's replica or a recovery has replaced the initial one. */
+    boolean isInitialMemberRejected(long groupId) {
+        return getWatermark(groupId).get() > 0;
+    }
+
     private Watermark getWatermark(long groupId) {
-        return groupWatermarks.get(Math.toIntExact(groupId));
+        return groupWatermarks.get(HashRange.getRootId(groupId) + WATERMARKS_PER_SUFFIX * HashRange.getSuffix(groupId));
     }
 }

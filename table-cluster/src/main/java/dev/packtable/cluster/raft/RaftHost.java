@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ConfirmTerm;
@@ -14,12 +15,14 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.Watermark;
 import dev.packtable.table.ClusterVersion;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** All Raft replicas of a node. It creates and deletes them as the tablet map says, and routes requests to them. */
 public final class RaftHost {
@@ -39,12 +43,37 @@ public final class RaftHost {
     private record Group(
             RaftReplica replica, MembershipDriver membership, LeaderBalancer balancer, HistoryCheck history) {}
 
+    private final class LocalChildHost implements BatchWriter.ChildHost {
+        @Override
+        public boolean isInitialMemberRejected(long groupId) {
+            return formerReplicas.isInitialMemberRejected(groupId);
+        }
+
+        @Override
+        public void startWhenDurable(StoredReplica child, CompletableFuture<Done> durable) {
+            startingChildren.add(child.record());
+            context.scheduler()
+                    .onCompletion(
+                            durable,
+                            _ -> {
+                                startingChildren.remove(child.record());
+                                startReplica(child);
+                                getGroup(child.record().getGroupId()).replica().startFirstElection();
+                            },
+                            context.failureListener());
+        }
+    }
+
+    private final BatchWriter.ChildHost childHost = new LocalChildHost();
     private final RaftContext context;
     private final FormerReplicas formerReplicas;
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Set<Group> recoveringGroups = new HashSet<>();
 
-    /** {@code groupWatermarks} is indexed by group ID, and is kept apart from the store. */
+    /** The children whose first write is not durable yet. */
+    private final Set<ReplicaRecord> startingChildren = new HashSet<>();
+
+    /** {@code groupWatermarks} belongs to {@link FormerReplicas}, and is kept apart from the store. */
     public RaftHost(RaftContext context, List<Watermark> groupWatermarks) {
         this.context = context;
         this.formerReplicas = new FormerReplicas(context.store(), groupWatermarks);
@@ -65,7 +94,7 @@ public final class RaftHost {
     private void bootstrapReplicas(TabletMap initialMap) {
         List<StoredReplica> replicas = initialMap.getHostedTablets(context.nodeId()).stream()
                 .filter(tablet -> !tablet.isContent())
-                .map(tablet -> createEmptyReplica(tablet, Endpoint.INITIAL_MEMBER_TOKEN))
+                .map(tablet -> createEmptyReplica(tablet, /* depth= */ 0, Endpoint.INITIAL_MEMBER_TOKEN))
                 .toList();
         Batch records = new Batch();
         replicas.forEach(stored -> records.put(
@@ -81,7 +110,7 @@ public final class RaftHost {
         List<StoredReplica> resumed = new ArrayList<>();
         for (StoredReplica stored : replicas) {
             if (formerReplicas.isRejected(stored.record())) {
-                RaftKeys.deleteGroup(deletions, stored.record().getGroupId());
+                RaftKeys.deleteGroup(deletions, stored.record());
             } else {
                 resumed.add(stored);
             }
@@ -90,7 +119,7 @@ public final class RaftHost {
         context.store().scan(RaftKeys.ofCheckpoint(0), RaftKeys.ofCheckpoint(Long.MAX_VALUE), (key, _) -> {
             long groupId = RaftKeys.decodeGroupId(key);
             if (replicas.stream().noneMatch(stored -> stored.record().getGroupId() == groupId)) {
-                RaftKeys.deleteState(deletions, groupId);
+                RaftKeys.deleteState(deletions, HashRange.ofNewGroup(groupId));
             }
             return true;
         });
@@ -110,16 +139,19 @@ public final class RaftHost {
     }
 
     /** A learner starts from a guess of the initial members, which the leader's log or snapshot then replaces. */
-    private StoredReplica createEmptyReplica(Tablet tablet, long token) {
+    private StoredReplica createEmptyReplica(Tablet tablet, int depth, long token) {
         List<Endpoint> initialMembers = tablet.getReplicas().stream()
                 .map(nodeId -> new Endpoint(nodeId, Endpoint.INITIAL_MEMBER_TOKEN))
                 .toList();
-        return StoredReplica.ofEmptyLog(createRecord(tablet, new Endpoint(context.nodeId(), token), initialMembers));
+        return StoredReplica.ofEmptyLog(
+                createRecord(tablet, depth, new Endpoint(context.nodeId(), token), initialMembers));
     }
 
-    private static ReplicaRecord createRecord(Tablet tablet, Endpoint endpoint, List<Endpoint> initialMembers) {
+    private static ReplicaRecord createRecord(
+            Tablet tablet, int depth, Endpoint endpoint, List<Endpoint> initialMembers) {
         return ReplicaRecord.newBuilder()
                 .setGroupId(tablet.getId())
+                .setDepth(depth)
                 .setCreatedEpoch(tablet.getEpoch())
                 .setEndpoint(Endpoint.encode(endpoint))
                 .setVoting(initialMembers.contains(endpoint))
@@ -128,7 +160,7 @@ public final class RaftHost {
     }
 
     private void startReplica(StoredReplica stored) {
-        RaftReplica replica = new RaftReplica(stored, context);
+        RaftReplica replica = new RaftReplica(stored, context, childHost);
         groups.put(
                 replica.getGroupId(),
                 new Group(
@@ -138,12 +170,23 @@ public final class RaftHost {
                         new HistoryCheck(replica, context)));
     }
 
+    /** Returns the group of a local replica that has some of the cells of {@code range}. */
+    private Optional<Long> findOverlappingGroupId(HashRange range) {
+        return Stream.concat(
+                        groups.values().stream()
+                                .map(group -> group.replica().getLog().getRecord()),
+                        startingChildren.stream())
+                .filter(record -> StoredReplica.getRange(record).overlaps(range))
+                .map(ReplicaRecord::getGroupId)
+                .min(Comparator.naturalOrder());
+    }
+
     private void deleteReplica(Group group) {
         if (groups.remove(group.replica().getGroupId(), group)) {
             recoveringGroups.remove(group);
             group.replica().stop();
             group.replica().getLog().flush();
-            persist(RaftKeys.deleteGroup(new Batch(), group.replica().getGroupId()));
+            persist(RaftKeys.deleteGroup(new Batch(), group.replica().getLog().getRecord()));
         }
     }
 
@@ -168,40 +211,53 @@ public final class RaftHost {
                 .forEach(tablet -> formerReplicas.rejectReplicaCreatedBefore(
                         tablet.getId(), tablet.getRecord().getRecoveryEpoch()));
         for (Group group : List.copyOf(groups.values())) {
-            Tablet tablet = map.getTablet(group.replica().getGroupId());
+            Tablet tablet = map.findTablet(group.replica().getGroupId());
             group.replica().compactLog();
             // The map is kept in the content store, so it is older than a replica after that store lost writes.
-            if (tablet.getEpoch() >= group.replica().getLog().getRecord().getCreatedEpoch()) {
-                reconcileGroup(group, tablet, isNodeSlow);
+            if (tablet != null
+                    && tablet.getEpoch() >= group.replica().getLog().getRecord().getCreatedEpoch()) {
+                reconcileGroup(group, map, tablet, isNodeSlow);
             }
         }
         for (Tablet tablet : map.getTablets()) {
             if (!tablet.isContent()
                     && tablet.getTargetReplicas().contains(context.nodeId())
                     && !groups.containsKey(tablet.getId())) {
-                startReplica(createEmptyReplica(tablet, createToken()));
+                HashRange range = map.getSettledRange(tablet.getId());
+                // A child waits for the local replica of its parent to split, or to be deleted.
+                if (findOverlappingGroupId(range).isEmpty()) {
+                    startReplica(createEmptyReplica(tablet, range.depth(), Endpoint.createToken(context.random())));
+                }
             }
         }
+        context.cacheBudget().setGroupCount(Math.max(1 + map.getRootCount(), groups.size()));
     }
 
     private boolean isSoleReplica(Tablet tablet) {
         return tablet.getReplicas().equals(List.of(context.nodeId()));
     }
 
-    private void reconcileGroup(Group group, Tablet tablet, Predicate<String> isNodeSlow) {
+    private void reconcileGroup(Group group, TabletMap map, Tablet tablet, Predicate<String> isNodeSlow) {
         RaftReplica replica = group.replica();
+        HashRange range = map.getRange(tablet.getId());
         boolean superseded = tablet.getRecord().getRecoveryEpoch()
                 > replica.getLog().getRecord().getCreatedEpoch();
         if (superseded && isSoleReplica(tablet)) {
             replica.stop();
-            replica.getLog().runWhenDurable(() -> restartAsSoleMember(group, tablet));
+            replica.getLog().runWhenDurable(() -> restartAsSoleMember(group, tablet, range.depth()));
         } else if (superseded) {
             deleteReplica(group);
         } else if (!tablet.getHosts().contains(context.nodeId()) || replica.isRemoved()) {
             deleteIfConfirmed(group, tablet);
         } else {
             if (group.membership().reconcile(tablet)) {
-                group.balancer().moveLeadershipIfDue(tablet, isNodeSlow);
+                if (replica.getRange().depth() < range.depth()) {
+                    replica.proposeSplit(
+                            map.getTablet(range.getChildId(replica.getRange().depth() + 1))
+                                    .getEpoch());
+                } else {
+                    group.balancer().moveLeadershipIfDue(tablet, isNodeSlow);
+                }
             }
             group.history().checkLeader(tablet);
             if (!replica.isCaughtUp() && !replica.hasDiverged()) {
@@ -211,19 +267,19 @@ public final class RaftHost {
     }
 
     /** Carries out an operator's recovery. The new token keeps the former members out of the new group. */
-    private void restartAsSoleMember(Group group, Tablet tablet) {
+    private void restartAsSoleMember(Group group, Tablet tablet, int depth) {
         BooleanSupplier isDeleted = () -> !group.equals(groups.get(tablet.getId()));
         if (isDeleted.getAsBoolean() || !recoveringGroups.add(group)) {
             return;
         }
-        Endpoint endpoint = new Endpoint(context.nodeId(), createToken());
+        Endpoint endpoint = new Endpoint(context.nodeId(), Endpoint.createToken(context.random()));
         formerReplicas.rejectReplica(tablet.getId());
         RaftLogStore log = group.replica().getLog();
         SoleMemberRecovery recovery = new SoleMemberRecovery(
                 context,
-                createRecord(tablet, endpoint, List.of(endpoint)),
+                createRecord(tablet, depth, endpoint, List.of(endpoint)),
                 tablet.getRecord(),
-                BatchWriter.create(context.scheduler(), isDeleted, log::write));
+                new BatchWriter(context, log, isDeleted, childHost));
         context.scheduler()
                 .onCompletion(
                         recovery.recoverReplica(log.getRecord()),
@@ -237,10 +293,6 @@ public final class RaftHost {
                                 context.reportFailure(failure);
                             }
                         });
-    }
-
-    private long createToken() {
-        return context.random().nextLong(1, Long.MAX_VALUE);
     }
 
     private void requestMembership(Group group, Tablet tablet) {
@@ -324,6 +376,7 @@ public final class RaftHost {
             RaftReplica replica = group.replica();
             report.setCaughtUp(replica.isCaughtUp())
                     .setHalted(replica.isHalted())
+                    .setDepth(replica.getRange().depth())
                     .setDiverged(replica.hasDiverged())
                     .setLastWriteVersion(replica.getCommit().getLastWriteVersion())
                     .setLeader(replica.isEstablishedLeader())
@@ -334,6 +387,10 @@ public final class RaftHost {
             replica.getVoters().forEach(voter -> report.addEffectiveVoterIds(voter.nodeId()));
             Endpoint.castAll(replica.getNode().getCommittedMembers().getVotingMembers())
                     .forEach(voter -> report.addVoterIds(voter.nodeId()));
+        } else {
+            findOverlappingGroupId(HashRange.ofNewGroup(groupId))
+                    .filter(otherId -> otherId < groupId)
+                    .ifPresent(report::setAncestorTabletId);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.packtable.cluster.raft;
 
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.metadata.StateKeys;
 import dev.packtable.cluster.proto.CheckpointRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
@@ -39,8 +40,8 @@ final class RaftKeys {
     }
 
     /** Deletes the checkpoint and its cells. */
-    static Batch deleteState(Batch batch, long groupId) {
-        return new StateKeys(groupId).deleteAll(batch.delete(ofCheckpoint(groupId)));
+    static Batch deleteState(Batch batch, HashRange range) {
+        return new StateKeys(range.groupId()).deleteAll(batch.delete(ofCheckpoint(range.groupId())), range.depth());
     }
 
     /** Deletes the chunks of the snapshots from {@code startIndex} to {@code endIndex}, exclusive. */
@@ -62,8 +63,9 @@ final class RaftKeys {
                         .toByteArray());
     }
 
-    static Batch deleteGroup(Batch batch, long groupId) {
-        return deleteState(batch, groupId)
+    static Batch deleteGroup(Batch batch, ReplicaRecord replica) {
+        long groupId = replica.getGroupId();
+        return deleteState(batch, StoredReplica.getRange(replica))
                 .delete(ofReplica(groupId))
                 .deleteRange(ofEntry(groupId, 0), ofEntry(groupId + 1, 0))
                 .deleteRange(ofSnapshotChunk(groupId, 0, 0), ofSnapshotChunk(groupId + 1, 0, 0));

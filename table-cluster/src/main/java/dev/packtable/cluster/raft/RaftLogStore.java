@@ -86,6 +86,13 @@ final class RaftLogStore implements RaftStore {
         return durable;
     }
 
+    /** Like {@link #write}, and atomically sets the record's depth. {@code batch} may replace that record. */
+    CompletableFuture<Done> writeWithDepth(Batch batch, int depth) {
+        record = record.toBuilder().setDepth(depth).build();
+        unflushed.put(RaftKeys.ofReplica(groupId), record.toByteArray());
+        return write(batch);
+    }
+
     /** Runs {@code action} once everything that has been written so far is durable. */
     void runWhenDurable(Runnable action) {
         runWhenDurable(NO_ENTRIES, action);

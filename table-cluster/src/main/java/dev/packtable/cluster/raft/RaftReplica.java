@@ -1,10 +1,12 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.StateSummary;
 import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.ConfirmTerm;
+import dev.packtable.cluster.proto.GroupSplit;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.MetadataRead;
@@ -28,7 +30,9 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Random;
@@ -66,6 +70,8 @@ final class RaftReplica implements Transport {
     private final LogCompactor compactor;
     private final CatchUpSender catchUpSender;
     private final RaftStateMachine stateMachine;
+    private final SplitGuard splitGuard;
+    private final FirstElection firstElection;
     private final LeadershipCheck leadershipCheck;
     private final LeaderProbe leaderProbe;
     private final LeaderFlush leaderFlush = new LeaderFlush(this);
@@ -86,7 +92,7 @@ final class RaftReplica implements Transport {
     private CompletableFuture<?> lastTransfer = Done.asFuture();
     private CompletableFuture<?> appendBarrier = Done.asFuture();
 
-    RaftReplica(StoredReplica stored, RaftContext context) {
+    RaftReplica(StoredReplica stored, RaftContext context, BatchWriter.ChildHost childHost) {
         groupId = stored.record().getGroupId();
         endpoint = Endpoint.of(stored.record().getEndpoint());
         network = context.network();
@@ -100,11 +106,13 @@ final class RaftReplica implements Transport {
             }
         };
         log = new RaftLogStore(context.store(), scheduler, stored, onFailure);
-        BatchWriter writer = BatchWriter.create(scheduler, this::isStopped, log::write);
+        BatchWriter writer = new BatchWriter(context, log, this::isStopped, childHost);
         compactor = new LogCompactor(stored, context, log, writer, onFailure);
         catchUpSender = new CatchUpSender(this, context, onFailure);
         runner = new StateRunner(stored, context, writer, this::recordCheckpoint, onFailure);
         stateMachine = new RaftStateMachine(this, stored, runner, compactor, context);
+        splitGuard = new SplitGuard(this, stateMachine);
+        firstElection = new FirstElection(this, timing);
         leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
         leaderProbe = new LeaderProbe(this, timing, context);
         node = RaftNode.newBuilder()
@@ -123,6 +131,11 @@ final class RaftReplica implements Transport {
         Futures.onCompletion(node.start(), _ -> {}, onFailure);
     }
 
+    /** Called when a split has just created this replica. */
+    void startFirstElection() {
+        firstElection.start(scheduler);
+    }
+
     void recordElection() {
         termStartIndex = log.getLastIndex() + 1;
         catchUpIndex = 0;
@@ -130,6 +143,7 @@ final class RaftReplica implements Transport {
 
     private void recordCheckpoint(SnapshotChunkRecord header, long logBytes) {
         compactor.recordCheckpoint(header, logBytes);
+        catchUpSender.recordCheckpoint();
         compactLog();
     }
 
@@ -195,6 +209,11 @@ final class RaftReplica implements Transport {
 
     StateSummary getSummary() {
         return runner.getSummary();
+    }
+
+    /** Returns the range of the applied state. */
+    HashRange getRange() {
+        return getSummary().getRange(groupId);
     }
 
     RaftState getRaftState() {
@@ -368,6 +387,20 @@ final class RaftReplica implements Transport {
                         .thenCompose(outcome -> completeWhenDurable(committed.getCommitIndex(), outcome)));
     }
 
+    /** Appends the next split, with the present voters as the child's members. The state ignores a repeated one. */
+    void proposeSplit(long mapEpoch) {
+        GroupSplit.Builder split = GroupSplit.newBuilder()
+                .setDepth(getRange().depth() + 1)
+                .setMapEpoch(mapEpoch)
+                .setLogTerm(getTerm());
+        getVoters().forEach(voter -> split.putVoterTokens(voter.nodeId(), voter.token()));
+        try {
+            var _ = write(MetadataWrite.newBuilder().setSplit(split).build().toByteString());
+        } catch (RpcException _) {
+            // The caller repeats it for as long as the range differs from the map.
+        }
+    }
+
     /** Refuses writes until {@code change} has committed or failed. */
     void suspendAppendsUntil(CompletableFuture<?> change) {
         appendBarrier = CompletableFuture.allOf(appendBarrier, change);
@@ -431,9 +464,15 @@ final class RaftReplica implements Transport {
             case APPEND_SUCCESS -> leaderFlush.runWhenSafe(envelope.getLogIndex(), () -> deliver(envelope));
             case APPEND_FAILURE -> deliver(catchUpSender.skipToEndOfFollowerLog(envelope));
             case INSTALL_SNAPSHOT_RESPONSE -> catchUpSender.sendRequestedChunk(envelope);
+            case PRE_VOTE -> {
+                deliver(envelope);
+                firstElection.handlePreVote();
+            }
             case PRE_VOTE_RESPONSE -> {
                 timing.execute(() -> adoptTermOfRefusal(envelope));
-                deliver(envelope);
+                if (!firstElection.isYielding()) {
+                    deliver(envelope);
+                }
             }
             case APPEND -> {
                 catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
@@ -482,7 +521,7 @@ final class RaftReplica implements Transport {
         if (envelope.getKind() == RaftEnvelope.Kind.APPEND || envelope.hasSnapshot()) {
             timing.execute(() -> stopIfDiverged(envelope));
         }
-        node.handle(RaftCodec.decode(groupId, envelope));
+        splitGuard.filterMessage(envelope).ifPresent(message -> node.handle(RaftCodec.decode(groupId, message)));
     }
 
     @Override
@@ -491,9 +530,11 @@ final class RaftReplica implements Transport {
         if (message instanceof InstallSnapshotRequest install) {
             catchUpSender.sendNextMessage(target, install.getFlowControlSequenceNumber());
         } else if (message instanceof AppendEntriesRequest append
-                && append.getLogEntries().stream().anyMatch(LogCommand::isEvicted)) {
+                && (append.getLogEntries().stream().anyMatch(LogCommand::isEvicted)
+                        || catchUpSender.needsSnapshot(append.getPreviousLogIndex()))) {
             catchUpSender.sendNextMessage(target, append.getFlowControlSequenceNumber());
-        } else {
+        } else if (!(message instanceof PreVoteRequest || message instanceof VoteRequest)
+                || !splitGuard.isAwaitingSnapshot()) {
             sendEnvelope(target, RaftCodec.encode(message));
         }
     }

@@ -30,7 +30,7 @@ record SoleMemberRecovery(RaftContext context, ReplicaRecord newRecord, TabletRe
                 .setTerm(1)
                 .setMembers(newRecord.getInitialMembers())
                 .build();
-        ReplicaRecord record = newRecord.toBuilder().setTerm(1).build();
+        ReplicaRecord record;
         Batch checkpoint;
         try {
             for (LogEntryRecord entry : former.entries()) {
@@ -39,6 +39,13 @@ record SoleMemberRecovery(RaftContext context, ReplicaRecord newRecord, TabletRe
                         MetadataMessages.parseWrite(
                                 RaftLogStore.readCommand(context.store(), groupId, entry.getIndex())));
             }
+            state.forceSplits(
+                    former.getLastIndex(),
+                    Math.max(newRecord.getDepth(), former.record().getDepth()));
+            record = newRecord.toBuilder()
+                    .setTerm(1)
+                    .setDepth(state.getSummary().getRange(groupId).depth())
+                    .build();
             state.skipLostVersions(tablet.getLossyRecovery(), tablet.getSkippedVersionCount());
             state.apply(header.getIndex(), MetadataWrite.getDefaultInstance());
             checkpoint = RaftKeys.putCheckpoint(state.createCheckpoint(), record, header);
@@ -49,9 +56,12 @@ record SoleMemberRecovery(RaftContext context, ReplicaRecord newRecord, TabletRe
                 .put(RaftKeys.ofReplica(groupId), record.toByteArray())
                 .deleteRange(RaftKeys.ofEntry(groupId, 0), RaftKeys.ofEntry(groupId + 1, 0));
         RaftKeys.deleteSnapshots(replacement, groupId, header.getIndex() + 1, Long.MAX_VALUE);
-        if (context.store().isFormatFinalized()) {
-            return writer.write(RaftKeys.deleteSnapshots(checkpoint, groupId, 0, Long.MAX_VALUE)
-                            .addAll(replacement))
+        if (context.store().isFormatFinalized() || record.getDepth() > 0) {
+            return writer.writeRecovery(
+                            RaftKeys.deleteSnapshots(checkpoint, groupId, 0, Long.MAX_VALUE)
+                                    .addAll(replacement),
+                            record.getDepth(),
+                            state.takeChildren())
                     .thenApply(_ -> StoredReplica.ofEmptyLog(record, header, StoredReplica.NO_HEADER));
         }
         // The former replica ignores the checkpoint of another endpoint, and still has its snapshot and its log.

@@ -1,5 +1,6 @@
 package dev.packtable.cluster.raft;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.metadata.SnapshotDecoder;
 import dev.packtable.cluster.proto.ReplicaRecord;
@@ -8,6 +9,7 @@ import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -23,22 +25,33 @@ record StateLoader(RaftContext context, ReplicaRecord replica, BatchWriter write
      */
     CompletableFuture<MetadataState> importSnapshot(SnapshotChunkRecord snapshot) {
         SnapshotDecoder decoder = new SnapshotDecoder(replica.getGroupId(), snapshot.getIndex());
-        return openState(writer.write(RaftKeys.deleteState(new Batch(), replica.getGroupId()))
-                .thenCompose(_ -> Batches.runSequentially(
-                        IntStream.range(0, snapshot.getChunkCount()).boxed().toList(),
-                        context.workers(),
-                        chunkIndex -> importChunk(decoder, snapshot, chunkIndex))));
+        CompletableFuture<Done> deleted = snapshot.getChunkCount() == 0
+                ? writer.deleteState(List.of())
+                : // The chunks can be read once the writes before this one are durable.
+                writer.write(new Batch())
+                        .thenApplyAsync(
+                                _ -> SnapshotDecoder.decodeHistory(snapshot.getIndex(), readChunk(snapshot, 0)),
+                                context.workers())
+                        .thenCompose(summary -> writer.deleteState(summary.getSplits()));
+        return openState(deleted.thenCompose(_ -> Batches.runSequentially(
+                IntStream.range(0, snapshot.getChunkCount()).boxed().toList(),
+                context.workers(),
+                chunkIndex -> importChunk(decoder, snapshot, chunkIndex))));
     }
 
-    private CompletableFuture<Done> importChunk(SnapshotDecoder decoder, SnapshotChunkRecord snapshot, int chunkIndex) {
+    private ByteString readChunk(SnapshotChunkRecord snapshot, int chunkIndex) {
         byte[] stored =
                 context.store().get(RaftKeys.ofSnapshotChunk(replica.getGroupId(), snapshot.getIndex(), chunkIndex));
         if (stored == null) {
             throw new IllegalStateException("group %d has no chunk %d of the snapshot at index %d"
                     .formatted(replica.getGroupId(), chunkIndex, snapshot.getIndex()));
         }
-        Batch batch = decoder.decodeChunk(StorageException.parseOrThrow(SnapshotChunkRecord.parser(), stored)
-                .getState());
+        return StorageException.parseOrThrow(SnapshotChunkRecord.parser(), stored)
+                .getState();
+    }
+
+    private CompletableFuture<Done> importChunk(SnapshotDecoder decoder, SnapshotChunkRecord snapshot, int chunkIndex) {
+        Batch batch = decoder.decodeChunk(readChunk(snapshot, chunkIndex));
         if (chunkIndex == snapshot.getChunkCount() - 1) {
             RaftKeys.putCheckpoint(
                     batch, replica, snapshot.toBuilder().clearChunkCount().build());

@@ -3,6 +3,7 @@ package dev.packtable.cluster.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.ChildState;
 import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.metadata.ReadTooLargeException;
@@ -17,7 +18,9 @@ import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.SerialExecutor;
+import dev.packtable.cluster.storage.Batch;
 import io.microraft.report.RaftGroupMembers;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -150,8 +153,10 @@ final class StateRunner {
         summary = current.getSummary();
         logBytesSinceCheckpoint += command.size();
         long sizeBytes = Math.max(logBytesSinceCheckpoint, current.getChangedBytes());
-        if (isCheckpointDue(entry.index(), sizeBytes)) {
-            writeCheckpoint(current, LogCodec.encodeHeader(entry.index(), entry.term(), entry.members()), sizeBytes);
+        List<ChildState> children = current.takeChildren();
+        if (!children.isEmpty() || isCheckpointDue(entry.index(), sizeBytes)) {
+            writeCheckpoint(
+                    current, LogCodec.encodeHeader(entry.index(), entry.term(), entry.members()), sizeBytes, children);
         }
         return outcome;
     }
@@ -163,14 +168,17 @@ final class StateRunner {
                 && (context.store().isFormatFinalized() || limits.isSafeForRollback(index));
     }
 
-    private void writeCheckpoint(MetadataState current, SnapshotChunkRecord header, long sizeBytes) {
+    /** One entry creates at most one of {@code children}. */
+    private void writeCheckpoint(
+            MetadataState current, SnapshotChunkRecord header, long sizeBytes, List<ChildState> children) {
         long version = summary.getVersion();
         long logBytes = logBytesSinceCheckpoint;
         checkpointIndex = header.getIndex();
         logBytesSinceCheckpoint = 0;
         long pendingBytes = pendingCheckpointBytes.addAndGet(sizeBytes);
+        Batch checkpoint = RaftKeys.putCheckpoint(current.createCheckpoint(), replica, header);
         CompletableFuture<Done> durable =
-                writer.write(RaftKeys.putCheckpoint(current.createCheckpoint(), replica, header));
+                children.isEmpty() ? writer.write(checkpoint) : writer.writeSplit(checkpoint, children.getFirst());
         context.scheduler()
                 .onCompletion(
                         durable,

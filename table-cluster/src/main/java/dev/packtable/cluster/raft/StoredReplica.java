@@ -2,6 +2,7 @@ package dev.packtable.cluster.raft;
 
 import static dev.packtable.cluster.raft.LogCodec.MODELS;
 
+import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.proto.CheckpointRecord;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
@@ -41,6 +42,11 @@ record StoredReplica(
             ReplicaRecord record, SnapshotChunkRecord checkpoint, SnapshotChunkRecord snapshot) {
         LogPosition start = LogPosition.ofHeader(selectNewer(checkpoint, snapshot));
         return new StoredReplica(record, checkpoint, snapshot, start, start.index() + 1, List.of());
+    }
+
+    /** Returns the stored cells that belong to {@code replica}. The ranges of a node's replicas never overlap. */
+    static HashRange getRange(ReplicaRecord replica) {
+        return new HashRange(replica.getGroupId(), replica.getDepth());
     }
 
     static List<StoredReplica> loadAll(StoreReader store) {

@@ -39,8 +39,14 @@ public final class WatermarkFile implements Watermark, AutoCloseable {
             if (channel.tryLock() == null) {
                 throw new IOException(file + " is locked by another storage node");
             }
-            if (channel.size() == 0) {
-                channel.write(ByteBuffer.allocate(sizeBytes).putLong(0, FORMAT_VERSION));
+            int oldSizeBytes = (int) Math.min(channel.size(), sizeBytes);
+            if (oldSizeBytes < sizeBytes) {
+                // The mapping would extend the file without allocating its blocks.
+                channel.write(
+                        ByteBuffer.allocate(sizeBytes)
+                                .putLong(0, FORMAT_VERSION)
+                                .position(oldSizeBytes),
+                        oldSizeBytes);
                 channel.force(true);
             }
             MemorySegment fields = channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, Arena.ofAuto());

@@ -93,7 +93,8 @@ class MetadataStateTest {
         List<ByteString> chunks = takeSnapshot();
         SnapshotDecoder decoder =
                 new SnapshotDecoder(GROUP_ID, state.getSummary().getAppliedIndex());
-        store.write(new StateKeys(GROUP_ID).deleteAll(new Batch())).join();
+        store.write(new StateKeys(GROUP_ID).deleteAll(new Batch(), /* depth= */ 0))
+                .join();
         chunks.forEach(chunk -> store.write(decoder.decodeChunk(chunk)).join());
         reopenState();
     }

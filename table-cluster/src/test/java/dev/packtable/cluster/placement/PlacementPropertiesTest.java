@@ -111,7 +111,7 @@ class PlacementPropertiesTest {
                 .collect(Collectors.groupingBy(tablet -> tablet.getReplicas().getFirst(), Collectors.counting()));
         assertThat(leaderCounts.values())
                 .allMatch(count ->
-                        count <= TabletMap.METADATA_GROUP_COUNT / map.getNodes().size() + 2);
+                        count <= map.getMetadataGroupCount() / map.getNodes().size() + 2);
     }
 
     @Property(tries = 25, seed = "1")

@@ -85,7 +85,8 @@ class AbandonedSnapshotTest {
                                 new CacheBudget(LIMITS.cacheBytes(), 1),
                                 DISCARDING_NETWORK,
                                 new SplittableRandom(1),
-                                durable::completeExceptionally));
+                                durable::completeExceptionally),
+                        /* childHost= */ null);
                 replica.receive(createChunk(1, SNAPSHOT_INDEX, 0));
                 replica.receive(createChunk(1, SNAPSHOT_INDEX, 1));
                 replica.receive(append.build());

@@ -11,6 +11,7 @@ import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.TestCells;
@@ -29,20 +30,21 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Clients that put and delete many metadata cells. Each write of a partition is conditional on its step counter and follows
  * from the step's number, so any read can be compared with the cells that its step must have.
  */
 final class CellWorkload {
-    private static final int PARTITION_COUNT = 4;
     private static final int KEY_COUNT = 120;
     private static final ByteString STEP_KEY = ByteString.EMPTY;
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
-    private final int[] highestSteps = new int[PARTITION_COUNT];
+    private final int partitionCount;
+    private final int[] highestSteps;
+    private final long[] highestVersions;
+    private final List<Throwable> failures = new ArrayList<>();
 
     /** For each partition, the values after each step. */
     private final List<List<NavigableMap<ByteString, ByteString>>> expectedValues = new ArrayList<>();
@@ -51,9 +53,16 @@ final class CellWorkload {
     private boolean stopping;
 
     CellWorkload(SimulatedCluster cluster) {
+        this(cluster, 4);
+    }
+
+    CellWorkload(SimulatedCluster cluster, int partitionCount) {
+        this.partitionCount = partitionCount;
+        highestSteps = new int[partitionCount];
+        highestVersions = new long[partitionCount];
         this.cluster = cluster;
         simulation = cluster.simulation;
-        for (int index = 0; index < PARTITION_COUNT; index++) {
+        for (int index = 0; index < partitionCount; index++) {
             expectedValues.add(new ArrayList<>(List.of(new TreeMap<>(KeyRange.KEY_ORDER))));
         }
         for (String clientId : Workload.getClientIds()) {
@@ -70,8 +79,8 @@ final class CellWorkload {
         return ByteString.copyFrom(new byte[] {(byte) (1 + random.nextInt(KEY_COUNT))});
     }
 
-    private static List<Mutation> createMutations(int partitionIndex, int step) {
-        RandomGenerator random = new SplittableRandom((long) step * PARTITION_COUNT + partitionIndex);
+    private List<Mutation> createMutations(int partitionIndex, int step) {
+        RandomGenerator random = new SplittableRandom((long) step * partitionCount + partitionIndex);
         List<Mutation> mutations = new ArrayList<>();
         if (random.nextInt(3) == 0) {
             ByteString start = drawKey(random);
@@ -109,27 +118,34 @@ final class CellWorkload {
         Runnable next = () ->
                 client.process.schedule(Duration.ofMillis(simulation.random.nextInt(100)), () -> repeatSteps(client));
         client.process.onCompletion(
-                takeStep(client, simulation.random.nextInt(PARTITION_COUNT)), _ -> next.run(), failure -> {
+                takeStep(client, simulation.random.nextInt(partitionCount)), _ -> next.run(), failure -> {
                     if (!(failure instanceof UnavailableException || failure instanceof UnknownOutcomeException)) {
                         throw new AssertionError(failure);
                     }
+                    failures.add(failure);
                     next.run();
                 });
     }
 
     private CompletableFuture<Void> takeStep(SimulatedClient client, int partitionIndex) {
         int minimumStep = highestSteps[partitionIndex];
+        long minimumVersion = highestVersions[partitionIndex];
         ByteString partition = getPartition(partitionIndex);
         // The selective query comes first, so that it finds the cache as the last eviction left it.
         RangeQuery query = new RangeQuery(
                 new KeyRange(drawKey(simulation.random), ByteString.EMPTY),
-                simulation.random.nextInt(20 * minimumStep / PARTITION_COUNT + 1),
+                simulation.random.nextInt(20 * minimumStep / partitionCount + 1),
                 1 + simulation.random.nextInt(KEY_COUNT));
         return client.metadata
                 .read(client.process, partition, List.of(query, RangeQuery.ofRange(KeyRange.ALL)))
                 .thenCompose(result -> {
                     List<VersionedCell> cells = result.cells().getLast();
                     int step = checkCells(partitionIndex, cells);
+                    assertThat(result.version()).as("VersionsNeverFall").isGreaterThanOrEqualTo(minimumVersion);
+                    assertThat(MetadataTable.getGeneration(result.version()))
+                            .as("OnlyRecoveriesSkipVersions")
+                            .isZero();
+                    highestVersions[partitionIndex] = Math.max(highestVersions[partitionIndex], result.version());
                     assertThat(step).as("NoStaleMetadataRead").isGreaterThanOrEqualTo(minimumStep);
                     assertThat(result.cells().getFirst())
                             .as("QueriesAgree")
@@ -175,6 +191,10 @@ final class CellWorkload {
         return step;
     }
 
+    List<Throwable> getFailures() {
+        return failures;
+    }
+
     void stop() {
         stopping = true;
         simulation.runUntil("EveryCallEnds", () -> runningCount == 0);
@@ -183,24 +203,23 @@ final class CellWorkload {
     /** Checks that the store of each replica has every acknowledged step, with the same versions. */
     void assertReplicasAreEqual() {
         TabletMap map = cluster.runUntilConverged(TabletMap.REPLICATION_FACTOR);
-        List<MetadataRead> reads = IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(index -> MetadataRead.newBuilder()
-                        .setPartition(getPartition(index))
-                        .addQueries(MetadataRead.Query.newBuilder().setLimit(Integer.MAX_VALUE))
-                        .build())
-                .toList();
-        Set<List<MetadataReadResult>> states = new HashSet<>();
-        for (String nodeId : map.getTablet(SimulatedCluster.METADATA_GROUP_ID).getReplicas()) {
-            states.add(
-                    StoredStates.readAfterReplay(
-                                    cluster.getNode(nodeId).raftStore, SimulatedCluster.METADATA_GROUP_ID, reads)
-                            .stream()
-                            .map(result -> result.toBuilder().clearVersion().build())
-                            .toList());
-        }
-        assertThat(states).as("ReplicasAreEqual").hasSize(1);
-        for (int index = 0; index < PARTITION_COUNT; index++) {
-            List<VersionedCell> cells = states.iterator().next().get(index).getMatches(0).getCellsList().stream()
+        for (int index = 0; index < partitionCount; index++) {
+            long groupId = map.getMetadataGroupId(getPartition(index));
+            MetadataRead read = MetadataRead.newBuilder()
+                    .setPartition(getPartition(index))
+                    .addQueries(MetadataRead.Query.newBuilder().setLimit(Integer.MAX_VALUE))
+                    .build();
+            Set<MetadataReadResult> states = new HashSet<>();
+            for (String nodeId : map.getTablet(groupId).getReplicas()) {
+                states.add(
+                        StoredStates.readAfterReplay(cluster.getNode(nodeId).raftStore, groupId, List.of(read))
+                                .getFirst()
+                                .toBuilder()
+                                .clearVersion()
+                                .build());
+            }
+            assertThat(states).as("ReplicasAreEqual").hasSize(1);
+            List<VersionedCell> cells = states.iterator().next().getMatches(0).getCellsList().stream()
                     .map(cell -> new VersionedCell(cell.getKey(), cell.getValue(), cell.getVersion()))
                     .toList();
             assertThat(checkCells(index, cells))
@@ -208,6 +227,7 @@ final class CellWorkload {
                     .isGreaterThanOrEqualTo(highestSteps[index])
                     .isPositive();
         }
+        cluster.nodes.forEach(node -> StoredStates.assertEachCellHasOneReplica(node.raftStore));
         assertThat(cluster.nodes).as("NoViewLeaks").allMatch(node -> node.raftStore.openViewCount == 0);
     }
 }

@@ -80,7 +80,7 @@ class CrashPointTest {
     }
 
     /** The node loses the write at {@code writeIndex} and all later pending ones, and restarts after 2 s. */
-    private static BooleanSupplier scheduleCrash(SimulatedCluster cluster, int nodeIndex, int writeIndex) {
+    static BooleanSupplier scheduleCrash(SimulatedCluster cluster, int nodeIndex, int writeIndex) {
         SimulatedNode node = cluster.nodes.get(nodeIndex);
         AtomicInteger writeCount = new AtomicInteger();
         Runnable countWrite = () -> {

@@ -88,6 +88,45 @@ class RandomScheduleTest {
         cells.assertReplicasAreEqual();
     }
 
+    static LongStream getGroupSplitSeeds() {
+        return parseSeeds("1..40");
+    }
+
+    /** With even seeds, every second fault starts within a second of a requested split. With odd ones, growth causes the splits. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getGroupSplitSeeds")
+    @Execution(ExecutionMode.CONCURRENT)
+    void invariantsHoldWhileGroupsSplit(long seed) {
+        SimulatedCluster cluster = seed % 8 < 2
+                ? new SimulatedCluster(seed, 3 + (int) (seed % 3))
+                : SimulatedCluster.createAtVersion(4, seed, 3 + (int) (seed % 3), SimulatedCluster.TINY_LIMITS);
+        Simulation simulation = cluster.simulation;
+        boolean isAutomatic = seed % 2 == 1;
+        if (isAutomatic) {
+            cluster.restartWithSplitBytes(3 << 10);
+        }
+        Workload workload = new Workload(cluster);
+        CellWorkload cells = new CellWorkload(cluster, 12);
+        FaultInjector faults = new FaultInjector(cluster);
+        simulation.runFor(Duration.ofSeconds(3));
+        int groupCount = 1;
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            if (!isAutomatic && count % 2 == 0) {
+                int requestedCount = ++groupCount;
+                simulation.schedule(
+                        simulation.random.nextLong(1_000_000_000), () -> cluster.requestGroupCount(requestedCount));
+            }
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(1000)));
+            faults.injectFault();
+            faults.injectMetadataStorageFault();
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(5000)));
+        }
+        cluster.runUntilGroupCount(isAutomatic ? 6 : groupCount);
+        cells.stop();
+        assertRecovery(cluster, workload);
+        cells.assertReplicasAreEqual();
+    }
+
     static LongStream getGrayFaultSeeds() {
         return parseSeeds("1..40");
     }

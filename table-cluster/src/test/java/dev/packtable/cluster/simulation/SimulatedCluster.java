@@ -3,6 +3,7 @@ package dev.packtable.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.StorageNodeConfig;
 import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.placement.ClusterVersions;
@@ -14,6 +15,7 @@ import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.table.Cell;
+import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -41,6 +43,7 @@ final class SimulatedCluster {
     final MeterRegistry meters = new SimpleMeterRegistry();
     final List<SimulatedNode> nodes = new ArrayList<>();
     TabletMap initialMap;
+    long tabletSplitBytes = StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES;
     final SimulatedClient client;
 
     SimulatedCluster(long seed, int nodeCount) {
@@ -90,6 +93,29 @@ final class SimulatedCluster {
         }
         assertThat(cluster.runUntilConverged(3).getClusterVersion()).isEqualTo(clusterVersion);
         return cluster;
+    }
+
+    void restartWithSplitBytes(long sizeBytes) {
+        tabletSplitBytes = sizeBytes;
+        nodes.forEach(SimulatedNode::kill);
+        nodes.forEach(SimulatedNode::start);
+        runUntilCaughtUp();
+    }
+
+    /** Starts to split the metadata groups until there are {@code groupCount}, and tries again after any timeout. */
+    void requestGroupCount(int groupCount) {
+        client.process.onCompletion(client.admin.splitMetadata(client.process, groupCount), _ -> {}, failure -> {
+            assertThat(failure).isInstanceOf(UnavailableException.class);
+            requestGroupCount(groupCount);
+        });
+    }
+
+    void runUntilGroupCount(int minGroupCount) {
+        pollUntil("SplitsFinish", () -> {
+            TabletMap map = client.collectNodeReports().map();
+            return map.getMetadataGroupCount() >= minGroupCount
+                    && map.findPendingChild().isEmpty();
+        });
     }
 
     SimulatedNode addNode() {

@@ -1,6 +1,5 @@
 package dev.packtable.cluster.simulation;
 
-import dev.packtable.cluster.StorageNodeConfig;
 import dev.packtable.cluster.node.Node;
 import dev.packtable.cluster.node.NodeContext;
 import dev.packtable.cluster.node.RequestDispatcher;
@@ -88,7 +87,7 @@ final class SimulatedNode {
                         cluster.initialMap,
                         DEAD_NODE_TIMEOUT,
                         MIN_FREE_DISK_BYTES,
-                        StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES,
+                        cluster.tabletSplitBytes,
                         REQUEST_BUDGET_BYTES,
                         cluster.metadataLimits),
                 process,

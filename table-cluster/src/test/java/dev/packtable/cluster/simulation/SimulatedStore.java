@@ -1,7 +1,7 @@
 package dev.packtable.cluster.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.raft.FormerReplicas;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.FlushableStore;
@@ -43,7 +43,7 @@ final class SimulatedStore implements FlushableStore {
     private final AtomicLong watermark = new AtomicLong();
     private final AtomicLong formerWatermark = new AtomicLong();
     private final List<AtomicLong> groupWatermarks = Stream.generate(AtomicLong::new)
-            .limit(1 + TabletMap.METADATA_GROUP_COUNT)
+            .limit(FormerReplicas.WATERMARK_COUNT)
             .toList();
     private final boolean keepsFormerWatermark;
     private SimulatedProcess process;
