@@ -21,7 +21,7 @@ All runs shared 8 cores with each other and with other work, so no time below is
 
 The chaos run had too few concurrent writers in one pool to fill batches, so a script, which is not in the repository, made these checks. It ran
 48 to 900 writers in a parent and two forks, 8 clients that race on refs, 16 to 400 `on_current_tip` clients, readers, forks, GC and compaction. From
-the third run on it added pushes of 50 refs, files of up to 1.5 MB and changes of settings. It reported each of five kinds of corruption that were planted in a record.
+the third run on it added pushes of 50 refs, files of up to 1.5 MB and changes of settings. On a record with planted errors, it reported an applied rejection, misordered writes, stale reads and wrong reachability.
 
 ## Runs
 
@@ -32,7 +32,7 @@ the third run on it added pushes of 50 refs, files of up to 1.5 MB and changes o
 | Chaos with 15, 9 and 7 kinds of fault, seeds 72000, 72004 and 72005 | 94c44ecb, decb17ab, e035cbc6 | Passed: 6,224 pushes. No checker had to change for forwarding. |
 | Chaos `access` and `transports` with `--frontends 5`, and 8 and 6 kinds of fault | 5e23ef18, d91ced14 | Passed, so with callbacks and with TLS |
 | 256 writers for 60 s with TLS. A storage node was killed after 31 s, and stayed down. | f8cdd57c | None of 63,209 pushes failed. Stock git cloned 63,209 commits and the 256 acknowledged tips, and `git fsck --strict --full` passed. |
-| The store simulation, seeds 200001 to 212000 | 94c44ecb | 3 livelocks. In the one that was replayed, hundreds of GCs of one pool preempted each other, which 5e046153 had just fixed. |
+| The store simulation, seeds 200001 to 212000 | 94c44ecb | 3 livelocks. In the one that was replayed, many GCs of one pool preempted each other, which 5e046153 had just fixed. |
 | The same, 15,000 and 8,000 further seeds | 5e23ef18, e035cbc6 | All passed. |
 | A model tester's separate checker, 5 front ends, 26 faults that include partitions | 5e23ef18 | 2,138 acknowledged writes were linearizable. It reported 6 failed requests. Two are the known clone beside a force push. It does not know forwarding, and the other four had been forwarded to the front end that was killed or paused. |
 | 16 black-box cases of earlier bugs in forks, pushes and callbacks | d91ced14 | All passed. |
