@@ -40,6 +40,8 @@ Three nodes and a client in one JVM held 200 MB of cells, and served 500 request
 
 - One seed of the first 160 lost two groups' quorum. A node with an old map answered a join request for a child with `INVALID`, as
   for any unknown tablet, and the sender took that for its removal and deleted its replica. Such a node now only refuses.
+- Two tests of a skipped split passed without the code that they test: the leader had kept its log for the follower, so no snapshot
+  was sent. They now wait for that to end, and fail without it.
 - The import read a snapshot's first chunk before that was durable.
 - An outbox's name hashes to any half of its group. Its keys now have the group's own suffix, which no split takes away.
 

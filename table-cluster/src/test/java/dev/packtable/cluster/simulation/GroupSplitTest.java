@@ -94,6 +94,8 @@ class GroupSplitTest {
     }
 
     private void truncateParentLog() {
+        // The leader keeps its log for a follower that has answered within 10 s.
+        cluster.simulation.runFor(Duration.ofSeconds(12));
         IntStream.range(0, 200).forEach(index -> putValue(KEPT_PARTITION, "x".repeat(100) + index));
     }
 
