@@ -1,0 +1,108 @@
+# Group commit
+
+## Problem
+
+512 writers got about 1,200 pushes a second into one repository, at 12 to 17 ms of server CPU and 14 storage calls each
+([the table](where-the-time-goes-after-the-read-path.md)). The goals are 5,000 at 4 ms on one machine with 32 cores, and 15,000 on 128 cores.
+
+## Limits
+
+- **The Raft leader.** One thread applies a group's entries. Without batches it ran for 0.37 of a core at 1,300 pushes a second
+  ([measured](small-push-cost.md)), which bounds a pool at about 3,500. In batches, applying took 6.5% of the storage nodes' 0.6 ms per push
+  in a profile. That is about 13 µs per replica, or 75,000 pushes a second, if reads are shared.
+- **A push's CPU.** The load report counts hashing, ciphers, sockets and one TLS handshake, and gets 0.33 to 0.38 ms for 12 kB. It omits
+  zlib, collision detection and about 30 index cells.
+- **The machine.** The clients take 2.4 ms per push, since each opens a TLS connection. 5,000 pushes a second on 32 cores leave the servers
+  4 ms only if no core is ever idle.
+
+## Design
+
+**A version for each push.** The ref log, the event feed and salvage all order a repository's pushes by cell version, so the
+pushes of one Raft entry cannot share one. Two options were rejected on paper: a position within the version changes every cursor, and one
+log record per batch cannot have a condition per push. `writeBatch` instead gives each follower the next version. To everything above
+the table, a batch is a series of ordinary writes at one instant, and the simulation checks its invariants after each of them.
+The count of followers is a field of its own: the existing version offset also tells which positions a recovery has given up.
+
+**The segment is published even if a push loses.** A segment cannot shrink after it is stored. The objects of a push whose conditions
+fail are therefore live and unreachable, as after a push and a deletion. Its conflict mutations mark GC as due, and exclude what the
+objects refer to from a running GC. No fork can read them, since every read checks reachability.
+
+**Index first.** A lone push writes its index cells beside its segment, and starts over if an object was a duplicate. In a batch, one
+duplicate would void the segment of all, and 9 of 100 real pushes to JGit needed a lookup of duplicates. So a batch takes one more
+round trip, and stores only the pushes whose rows had no other cell. Those others retry alone, so one fork cannot make another's pushes fail
+twice. A competitor's fence now requires that its segment is not newer than the snapshot, instead of absent, since the cells of an
+excluded push carry the ID of a published batch.
+
+**No timer.** The first two writers of a pool run at once, on the old path. Later pushes gather until one of those ends or they are 24, so
+batches grow with the load and with the table's latency. Each push encodes its entries on its own thread, and the batch only appends
+them. Holes in a batch's numbers make its segment sparse; waiting for the pushes in between would let one cold read stall all.
+
+**Numbers.** An increment replaces the read and compare-and-swap, so it is one round trip beside the push's first reads, and never conflicts.
+A block that follows the previous one extends it. A front end wastes at most 256 numbers of a pool into which it pushes once.
+
+**Forks.** A fork required that no branch of its parent had changed, and [paused the pushes](fork-with-stale-refs.md) after two conflicts. Copying
+the overlay inside the commit would cost the Raft leader thousands of cells per fork. A fork now takes effect when it reads the
+parent, and a marker makes readers of its name wait instead of finding it absent. A forge that polls cannot starve it, since it waits too.
+
+## Measurements
+
+Two builds ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores: 2 front ends, 3 storage nodes, TLS, and the clients.
+No answer was wrong, and no acknowledged push was lost. The builds differ in other work on pushes too, so group commit's own share was not timed.
+
+```sh
+bin/packtable-bench load local --workload writers --pause-seconds 1 --phases warm-up:40:512,peak:15:512
+```
+
+| | 276f34d | 87762dd, with batches |
+| --- | --- | --- |
+| Pushes a second | 1,340, 1,590, 1,120 | 3,690, 3,860, 3,720 |
+| Refused | 2,677, 1,106, 3,356 | 0, 0, 0 |
+| Server CPU per push, ms | 13.0, 10.3, 12.7 | 4.2, 4.2, 4.2 |
+| Storage calls per push | 13.7, 13.1, 13.9 | 0.42, 0.42, not recorded |
+| p50 / p99, ms | 274 / 869, 285 / 767, 406 / 773 | 132 / 253, 127 / 228, 131 / 243 |
+
+A second comparison, with 35 s of warm-up, covers the limit of 24 waiting pushes, cached graph nodes and a shorter delta search. **It shows no gain.**
+The host took cores away in three runs.
+
+| | 87762dd | d1b7662 |
+| --- | --- | --- |
+| Pushes a second | 2,810, 3,760, 4,210 | 3,770, 4,030, 2,960 |
+| Server CPU per push, ms | 4.9, 4.2, 3.7 | 3.9, 4.0, 4.3 |
+| Stolen share of the cores | 15%, 0, 0 | 6%, 0, 18% |
+
+Where the time goes in d1b7662's undisturbed run:
+
+| | |
+| --- | --- |
+| Server CPU seconds; limit | 240; 20 |
+| Last answer of half of the front ends, of the last; phase, s | 15.11, 15.12; 15 |
+| Share of the cores: front ends, storage nodes, clients; waiting for disk; idle | 39%, 11%, 29%; 2%; 16% |
+| Disk busy | 65% |
+| Requests held: running, waiting for a core, waiting for storage or the client | 12, 10, 299 |
+| Mean ms, all / slowest 1%: connection, advertisement, push | 13 / 36, 24 / 44, 89 / 170 |
+
+**The rate of 5,000 is missed.** Servers and clients need 6.4 ms per push together, and a sixth of the cores stays idle although threads wait for one.
+In a profile on 8 busy cores, the push itself was a quarter of a front end, with no step above 3%. TLS, sockets and wake-ups were 34%, and compaction 20%.
+
+A client without TLS that reuses its connections pushed tiny commits from 256 writers through 3 front ends, once, at 87762dd. It got 7,270 and 7,580 a second
+at 1.4 and 1.3 ms. Beside 16 clients that forked the repository 57 times a second, it got 6,350 and 6,780: 13% and 11% less.
+
+A cold push writes in two round trips, and its numbers come beside its first read. Its 8 round trips at p50 and 12 at p90 (`ColdRequestBenchmark`,
+100 commits of JGit, at 5e04615) are otherwise reads.
+
+## Wrong guesses and failures
+
+- Forks without a pause still conflicted: each required the parent's size checkpoint, which concurrent forks replaced. Computing it also took 7% of a
+  front end, and the ref layer 5%. Forks now gather for 100 ms and share both.
+- Each batch started the next from its own thread, and so inherited the scheduler of the first request for ever. The oldest push of a batch now starts it.
+- Batches of up to 1 MiB seemed to explain the idle cores, since a push spent 100 ms in its request. Smaller batches changed neither the idle share nor the rate.
+- Compressing random files again took 9% of a front end, more than the whole batch (2%). `Randomness` recognizes them.
+- The simulation's new bursts found that front ends with different clocks started ever more GCs of one pool.
+
+## Next steps
+
+- Time each step of a batch. Neither the idle cores nor the 89 ms of a push are explained; the disk's syncs and the busier of the two front ends are candidates.
+- Repeat the runs on many machines, and for 10 minutes. The goal of 15,000 a second has not been reached.
+- A push into a busy repository still builds the tip index, 2% to 6% of a front end.
+- A push with a duplicate object leaves its batch. It could look its objects up and join the next one.
+- The chaos run's bursts form batches only if their pushes overlap, which it does not check. Its `push_steps` scenario kills a lone push; only the simulation crashes a batch at every step.
