@@ -36,10 +36,12 @@ with only old storage nodes: one new replica hides it.
 | The same faults and a starved node, while 24 metadata tablets split into 48 | 1,745; 6,053; 39 | No violation. One request failed with its killed front end. |
 | The upgrade again, with the code for splits, and a split after it | 1,766; 4,768; 17 | No violation, and no request failed. |
 | Two of three disks are emptied after the splits, and `recover-tablet` runs | Not counted | Every ID, name and ref is kept. Public repositories became private, as documented. The next backup listed all repositories. |
+| The upgrade with a split once more, on the final code for splits | 1,989; 5,366; 21 | No violation, and no request failed. |
+| 240 s of faults and splits on that code | 1,367; 4,558; 24 | No violation. Three requests failed with their killed front end. |
 
-After the last two, all repositories were deleted through a front end that was then killed. Within 35 s no chunk, index cell or outbox
+After each of the last four, all repositories were deleted through a front end that was then killed. Within 35 s no chunk, index cell or outbox
 cell was left, nor a cell of any pool that a snapshot had named. The fixtures of formats 1 to 3 open whole, and the store simulation passed 3,000 new
-seeds. The checks of the feed and of the snapshots each caught a planted bug.
+seeds, and the table's simulation of splits 200. The checks of the feed and of the snapshots each caught a planted bug.
 
 ## Changed fault tests
 
@@ -50,7 +52,7 @@ seeds. The checks of the feed and of the snapshots each caught a planted bug.
 | A sweep reads pages of at least 16 keys, since seed 552 missed a time limit. | It changes only the simulation, since the real page has 4,096 keys, and it removes pages of 1 to 15 keys from there. It hides no unsafe deletion: seeds 1 to 2,000 pass with a minimum of 1. Seed 552 is among them, but later commits have changed its schedule, so its failure was not reproduced. |
 
 A leader that counts its own copy before the sync was caught by one scenario test, and by only 1 of 40 random schedules. The new
-`SlowDiskPowerLossTest` catches it in 6 of its 12 seeds. Without that bug it passed 400 seeds, and the schedules with gray faults 460 new ones.
+`SlowDiskPowerLossTest` catches it in 6 of its 12 seeds. Without that bug it passed 600 seeds, and the schedules with gray faults 460 new ones.
 
 ## Wrong guesses
 
