@@ -35,8 +35,8 @@ the fleet. Each cell has both runs. Latencies are p50/p99 in ms. No request fail
 | Poll | 32/111, 35/136 | 33/113, 36/149 | 33/125, 28/158 | 30/125, 39/185 |
 
 Forwarding saves 24% to 33% of the CPU, and stays. Much of that is compilation: it was 44% of the front ends' CPU with forwarding, and a front end that is preferred by no busy pool
-compiles less. **It made the pushes' p99 worse at 6x.** The largest pool's one front end used 58% to 67% of its cores, and the mean was under 20%. Its request threads, which are all that the
-rule counts, were a small part of that. A pool now gets another front end for each eighth of the cores instead of each quarter. That change was not measured by itself.
+compiles less. **It made the pushes' p99 worse at 6x.** One front end, presumably the largest pool's, used 58% to 67% of its cores, and the mean was under 20%. Request threads, which are all that the
+rule counts, were a tenth of the CPU in a profile of three other front ends. A pool now gets another front end for each eighth of the cores instead of each quarter. That change was not measured by itself.
 1% to 2% of the forwards timed out and were served locally.
 
 ## Clones
