@@ -90,7 +90,17 @@ final class BatchReadsApiTest extends FrontendTestBase {
                 git fast-import --quiet < ../commands; git pack-refs --all
                 git tag -a -m tree a-tree main^{tree}; git tag -a -m old b-old c1; git tag c-new main; git tag d-blob main:README
                 """);
-        pushAll();
+        runGit("-C work push -q " + frontend.getGitUrl() + " refs/heads/c*:refs/heads/c* refs/tags/*:refs/tags/*");
+        // Over HTTP, git's push takes time in proportion to the square of its refs.
+        List<String> updates = runScript("git for-each-ref --format='%(objectname) %(refname)' 'refs/heads/b*'")
+                .lines()
+                .map(line -> "{'name':'%s','old_id':'%s','new_id':'%s'}"
+                        .formatted(line.substring(41), ZERO_ID, line.substring(0, 40)))
+                .toList();
+        for (int start = 0; start < updates.size(); start += 500) {
+            frontend.callApi("POST", APP + "/-/refs", "{'updates':" + updates.subList(start, start + 500) + "}")
+                    .assertStatus(200);
+        }
 
         List<JsonNode> branches =
                 readAllPages("refs?prefix=refs/heads/&order=committer_date&commit=true&page_size=700", "refs");
