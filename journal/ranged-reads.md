@@ -67,7 +67,7 @@ and index rows. In the last column, a fork gets a push after each commit, compac
 
 ### On running clusters
 
-All of these ran on 8 cores of a machine that other work saturated, once each. Only the comparisons that alternate mean much.
+These ran on 8 cores of a machine that other work mostly saturated, once each. Only the comparisons that alternate mean much.
 
 **CPU.** Two clusters of 3 storage nodes and 2 front ends, with TLS between nodes, got the same 300 commits alternately, one request at a time over an open HTTP connection. `DELETE /cache` preceded each cold request.
 The figures are mean ms of all processes without the JIT compiler, before and after the first four rows above. Warm means that two front ends take turns.
@@ -80,11 +80,14 @@ The figures are mean ms of all processes without the JIT compiler, before and af
 
 The goal for the last column is 0.35 s, on many machines, and is missed. On jgit the warm requests took up to 9% more, with the new build always second. The later return to whole headers is not in these figures.
 
+With all other changes since 276f34d too, django's unit took 0.79 and 0.63 s cold in the third round of a run, and 0.52 and 0.50 s warm in the second. In a shorter run, whose code was less compiled, it
+took 1.01 and 0.92 s cold, and 0.55 and 0.54 s warm. A warm poll alone costs 2 to 3 ms on this machine at such a low rate, so the polls take half of the goal.
+
 | | Goal | Measured |
 | --- | --- | --- |
-| Stock git's push; fetch with 2 ms between zones, over git on one disk, p50 of 100 commits of git/git | 1.0 | 0.95; 0.97: 212 and 160 ms against 224 and 166. The load slowed git's processes, which favors this ratio: they took 125 and 81 ms when release 0.3.0 had 1.46 and 1.27. |
+| Stock git's push; fetch with 2 ms between zones, over git on one disk, p50 of 100 commits of git/git | 1.0 | 0.96; **1.04** while the machine became idle: 105 and 77 ms against 110 and 74. Saturated, an earlier build had 0.95; 0.97. Release 0.3.0 had 1.46; 1.27. |
 | CPU of a depth-1 fetch of one commit, 500,000 files over 50,000 | 1.25 | 12 ms over 26. The smaller repository ran first, on less compiled code. Neither is cold. |
-| A cold depth-1 clone with 50 ms per storage call, in one process: jgit, 3,300 objects of 9 MB | 0.7 s | 0.68 to 0.73 s in five runs |
+| A cold depth-1 clone with 50 ms per storage call, in one process: jgit, 3,300 objects of 9 MB | 0.7 s | 0.68 to 0.73 s in ten runs |
 | Bytes of a shallow or filtered fetch over git's | 1.25 | Up to 1.02 on 23 incremental requests of django. See [shallow-fetch-deltas.md](shallow-fetch-deltas.md). |
 | Their cold CPU | Below git's | Above it on 4 of those 23, by up to 3.5 times. Git's times are from an earlier run. |
 
