@@ -123,7 +123,7 @@ class FetchTest extends ProtocolTestBase {
     }
 
     @Test
-    void cloneWithAStricterFilterFetchesTheDeltaBaseThatItLacks() throws Exception {
+    void cloneWithAStricterFilterNeedsNoLazyFetchOfADeltaBase() throws Exception {
         String content = HexFormat.of().formatHex(createRandomBlob(4096).getContent());
         RawObject first = createCommit(createTree(Map.of("file", createBlob(content))), history.get(1));
         pushRef(MAIN, first);
@@ -133,6 +133,8 @@ class FetchTest extends ProtocolTestBase {
 
         clone.run("fetch", "--filter=blob:limit=1m", "origin");
 
+        assertThat(clone.run("rev-list", "--objects", "--missing=print", "origin/main"))
+                .contains("?" + clone.run("rev-parse", "origin/main~:file").strip());
         assertThat(clone.run("show", "origin/main:file")).isEqualTo(content + "edit");
         clone.run("fsck");
     }

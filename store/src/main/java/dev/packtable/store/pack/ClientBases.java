@@ -5,7 +5,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.graph.TreeDifference;
 import dev.packtable.store.pool.ObjectLoader;
-import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
 import java.util.stream.Stream;
@@ -18,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param numbers those that are known without reading a tree
  * @param commits the client's commits, whose trees can supply more
  * @param comparedCommits commits of the pack to compare with those
- * @param filter the client has only the trees and blobs that this admits
+ * @param filter the client has only the trees that this admits, and perhaps no blob at all unless it is {@code NONE}
  * @param sent the objects of the pack
  */
 record ClientBases(
@@ -64,21 +63,10 @@ record ClientBases(
         TreeDifference difference =
                 new ClientCommits(loader, commits).compareTrees(comparedCommits, filter.treeDepthLimit());
         RoaringBitmap bases = RoaringBitmap.andNot(difference.removed(), sent);
-        return new TreeDifference(difference.added(), selectAdmitted(loader, bases), difference.removedByAdded());
-    }
-
-    /** As in stock git, a client that cloned with a stricter filter lacks some of these, and fetches them when it meets such a delta. */
-    private RoaringBitmap selectAdmitted(ObjectLoader loader, RoaringBitmap objects) {
-        if (filter.equals(ObjectFilter.NONE)) {
-            return objects;
-        }
-        // A fetch with a depth limit omits a blob that moves up from a deeper level, so the client can lack any.
-        if (filter.blobSizeLimit() == 0 || filter.treeDepthLimit() != Integer.MAX_VALUE) {
-            return loader.filterByType(objects, type -> type == OBJ_TREE);
-        }
-        return Codecs.collectBitmap(loader.readInfos(objects).values().stream()
-                .filter(object -> object.type() == OBJ_TREE || object.size() < filter.blobSizeLimit())
-                .mapToInt(ObjectInfo::number));
+        return new TreeDifference(
+                difference.added(),
+                filter.equals(ObjectFilter.NONE) ? bases : loader.filterByType(bases, type -> type == OBJ_TREE),
+                difference.removedByAdded());
     }
 
     void addToFingerprint(MessageDigest digest) {

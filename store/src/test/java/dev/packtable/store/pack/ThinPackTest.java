@@ -52,23 +52,19 @@ class ThinPackTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void partialCloneGetsADeltaAgainstABlobOnlyIfItsFilterAdmitsThat(boolean isBaseAdmitted) throws IOException {
-        String base = createFile(0) + "removed";
-        ObjectId have = fixture.history.createCommit(Map.of("file", base));
+    @Test
+    void partialCloneGetsNoDeltaAgainstABlobThatItMayLack() throws IOException {
+        ObjectId have = fixture.history.createCommit(Map.of("file", createFile(0)));
         fixture.push(UPSTREAM, MAIN, have);
-        ObjectId want = fixture.history.createCommit(Map.of("file", createFile(0)), have);
+        ObjectId want = fixture.history.createCommit(Map.of("file", createFile(0) + "edit"), have);
         fixture.push(UPSTREAM, MAIN, want);
-        ObjectFilter filter = new ObjectFilter(base.length() + (isBaseAdmitted ? 1 : 0), Integer.MAX_VALUE);
+        ObjectFilter filter = new ObjectFilter(1 << 20, Integer.MAX_VALUE);
         var request =
                 new FetchRequest(List.of(want), List.of(have), List.of(), new Deepen.None(), filter, true, true, false);
 
         byte[] pack = StoreFixture.writePack(fixture.store.open(UPSTREAM), request);
 
-        assertThat(fixture.history.indexPack(pack, isBaseAdmitted ? List.of(have) : List.of()))
-                .hasSize(3);
-        assertThat(pack.length < MIN_WHOLE_FILE_BYTES).isEqualTo(isBaseAdmitted);
+        assertThat(fixture.history.indexPack(pack, /* haves= */ List.of())).hasSize(3);
     }
 
     @Test

@@ -158,12 +158,10 @@ final class FetchOperation extends Operation {
                 .subtract(isExact ? requested.subtract(common) : requested)
                 .subtract(tags.union(ObjectSet.of(wants)));
         checkInvariant(surplus.isEmpty(), "the pack has the surplus objects %s", surplus);
-        // A partial clone has only what its filter admits, and with a depth limit perhaps no blob.
-        ObjectFilter clientFilter =
-                filter.treeDepthLimit() == Integer.MAX_VALUE ? filter : new ObjectFilter(0, filter.treeDepthLimit());
+        // A partial clone has only the trees that its filter admits, and perhaps no blob.
         ObjectSet clientObjects = filter.equals(ObjectFilter.NONE)
                 ? common
-                : computeClosure(commonHaves, ObjectSet.of(shallows), clientFilter);
+                : computeClosure(commonHaves, ObjectSet.of(shallows), new ObjectFilter(0, filter.treeDepthLimit()));
         checkInvariant(
                 (request.isThin() ? clientObjects : ObjectSet.EMPTY).containsAll(pack.getExternalBases()),
                 "P2: the client lacks some of the delta bases %s",
