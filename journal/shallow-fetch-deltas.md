@@ -75,9 +75,8 @@ heap cache for chunks, 29% of the heap's caches instead of 54%. If the mix has b
 
 ## Missed goals, and next steps
 
-1. **An incremental fetch with `blob:limit`** had up to 2.8 times git's bytes, since it got no delta against the client's blobs, which a clone with a stricter filter lacks. It now takes that risk as git does,
-   whose client then fetches the base by ID (`FetchTest`). Three such fetches each of django and jgit have 0.27 to 0.87 times git's bytes, and up to 4 times its cold CPU. With `tree:N` no blob is a base:
-   the differential test found a client that lacked one.
+1. **An incremental fetch with `blob:limit`** has up to 2.8 times git's bytes, since it gets no delta against the client's blobs, which a clone with a stricter filter lacks.
+   Such deltas were [tried and reverted](filtered-delta-bases.md).
 2. **Cold CPU exceeds git's for 30 of the 164 requests.** Most take under 0.4 s. Before trimming, a profile of such requests had 20% in
    JGit's delta index, 19% in inflating and 13% in sketches. A target whose previous version is known needs no sketch.
    Composing or inverting stored deltas would need no content at all.
