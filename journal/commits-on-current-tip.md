@@ -40,4 +40,4 @@ arrival. The first merge on the caller's thread doubles a call's CPU, and its ga
 - The front ends of one ref take turns, so many of them make the chains short. Forwarding these calls to one front end would keep them long.
 - Read the changed subtrees of all merges of a chain in one batch.
 - Chains of merges from different forks need a push with several sources.
-- The chains are tested in `CurrentTipApiTest`, but are in neither the store's simulation nor the chaos run.
+- The chains are tested in `CurrentTipApiTest`, and those of commits in the chaos run. Merges are not in the chaos run, and neither kind is in the store's simulation.

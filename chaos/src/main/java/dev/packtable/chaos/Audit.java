@@ -56,6 +56,10 @@ final class Audit {
         assertStep(Invariant.TRANSFERS_COMPLETE, "an export and an import succeed", probes::transferNetwork);
         assertStep(Invariant.CLUSTER_RECOVERS, "a pull request can be merged", probes::mergePullRequest);
         assertStep(
+                Invariant.COMMITS_APPLY_ONCE,
+                "the shared branch accepts a commit and can be read",
+                probes::readCurrentTipBranch);
+        assertStep(
                 Invariant.EVENTS_COMPLETE,
                 "the event feed can be read to its end",
                 () -> recordInterval(new Request.DrainEvents(), workload::drainFeed));

@@ -96,6 +96,7 @@ final class ChaosRun {
         if (options.scenario != ChaosScenario.PUSH_STEPS) {
             workload.startClients(options.clientsPerFrontend);
             workload.startForgeClients();
+            workload.startCurrentTipClients();
             if (options.scenario.ownsCluster()) {
                 workload.startBackupClient(backups);
             }

@@ -45,6 +45,7 @@ public final class HistoryChecker {
         }
         checker.violations.addAll(new RefusalChecker(history, checker.graph).findViolations());
         checker.violations.addAll(FeedChecker.findViolations(history));
+        checker.violations.addAll(CurrentTipChecker.findViolations(history));
         for (RestoredSnapshot snapshot : RestoredSnapshot.listSnapshots(history)) {
             checker.violations.addAll(snapshot.findOmittedRepositories(history));
         }

@@ -14,6 +14,8 @@ public enum Invariant {
     FAILURES_ARE_REFUSALS,
     /** P6: a repository serves only what its own refs reach. */
     FORKS_ISOLATED,
+    /** A call with {@code on_current_tip} adds at most one commit, and its answer agrees with the branch. */
+    COMMITS_APPLY_ONCE,
     REF_LOG_COMPLETE,
     LISTINGS_COMPLETE,
     TRANSFERS_COMPLETE,

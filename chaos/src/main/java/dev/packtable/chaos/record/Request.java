@@ -49,6 +49,15 @@ public sealed interface Request {
 
     record RunMaintenance(String repository, List<String> tasks) implements OnRepository {}
 
+    /**
+     * A commit with {@code on_current_tip}, whose {@code message} is unique. The response's only log entry has one change, of
+     * the message, {@code old_id} and {@code commit_id}.
+     */
+    record CommitOnCurrentTip(String message) implements Request {}
+
+    /** A read of the branch of {@link CommitOnCurrentTip}. The response's only log entry has each commit's message, parent and ID. */
+    record ReadCurrentTipCommits() implements Request {}
+
     /** A change of a repository's rate limit. */
     sealed interface ChangeLimit extends Request {
         String repository();

@@ -7,7 +7,8 @@ import java.util.Map;
  * What an operation returned.
  *
  * @param refs the result of {@link Request.ListRefs}, otherwise empty
- * @param logEntries the result of {@link Request.ReadRefLog}, otherwise empty
+ * @param logEntries the result of {@link Request.ReadRefLog}, {@link Request.CommitOnCurrentTip} or
+ *     {@link Request.ReadCurrentTipCommits}, otherwise empty
  * @param repositoryNames the result of {@link Request.ListRepositories}, otherwise empty
  * @param events the result of {@link Request.ReadEvents}, otherwise empty
  */

@@ -58,6 +58,13 @@ public final class Probes {
             }
             importRepository(name, Push.ofCommits(WorkloadState.MAIN, RefChange.ZERO_ID, tip, GeneratedCommit.NONE));
         }
+        CurrentTipBranch.createBranch(this);
+    }
+
+    /** Requires that a call with {@code on_current_tip} succeeds, and then records all commits of its branch. */
+    public void readCurrentTipBranch() throws IOException {
+        sendUntilAnswered(CurrentTipBranch::sendCommit);
+        sendUntilAnswered(CurrentTipBranch::readCommits);
     }
 
     /** Creates a repository that the clients do not use, with {@code blobCount} incompressible blobs. */

@@ -33,6 +33,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration MAX_THINK_TIME = Duration.ofMillis(300);
     private static final Duration MAX_PULL_REQUEST_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration MAX_CURRENT_TIP_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MAX_BUSY_REPOSITORY_INTERVAL = Duration.ofSeconds(20);
     private static final Duration MAX_BACKUP_INTERVAL = Duration.ofSeconds(90);
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
@@ -115,6 +116,13 @@ public final class Workload implements AutoCloseable {
                 MAX_THINK_TIME,
                 (client, random) ->
                         feedConsumer.readPage(client, (int) Math.pow(FeedConsumer.MAX_PAGE_SIZE, random.nextDouble())));
+    }
+
+    /** Adds one client per group that commits with {@code on_current_tip}. Requires {@link Probes#createRepositories}. */
+    public void startCurrentTipClients() {
+        for (List<RecordingClient> group : groupFrontends(clients)) {
+            startClient(group, MAX_CURRENT_TIP_INTERVAL, (client, _) -> CurrentTipBranch.sendCommits(client));
+        }
     }
 
     /** Adds the clients of one heavy tenant, whose repository an operator limits. */
