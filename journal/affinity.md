@@ -53,8 +53,15 @@ rule counts, were a tenth of the CPU in a profile of three other front ends. A p
 A relayed byte always crosses the network once more, and an uncached one only sometimes. The preferred front ends' links and cores also became the limit.
 Reading runs of chunks from a peer's cache was not built. It replaces a read from a storage node's page cache by an equal one, so it can gain only if storage is on disk or far away.
 
+## On the fleet
+
+[With 190 front ends](where-the-time-goes-on-the-fleet.md), 16% of the forwards timed out over a run whose last two phases saturated the machines. In the next run, of small requests alone, it was 5%.
+ **The rule for slow pushes has a flaw:** if the pool's Raft leader is the slow part, every sender gives up its peers.
+The pushes then spread over all front ends and stop forming batches, just when the leader needs batches most.
+
 ## Next steps
 
+- Tell a slow peer from slow storage, for example by letting the peer decline when it alone cannot reach the pool, and drop the rule for slow pushes.
 - Count a pool's maintenance in its load. It runs where the pushes are.
 - Forward commits with `on_current_tip`, which are combined per front end, and requests over SSH.
 - A peer that is slow, but answers within 400 ms, keeps its pools.
