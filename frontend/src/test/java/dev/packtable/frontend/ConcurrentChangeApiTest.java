@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
@@ -20,7 +21,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,6 @@
 package dev.packtable.store;
 
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** How a fetch moves the client's shallow boundary. */
 public sealed interface Deepen {

@@ -1,7 +1,6 @@
 package dev.packtable.store;
 
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The result of maintenance.

@@ -3,7 +3,6 @@ package dev.packtable.store;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Reads a whole pool, for backups. Thread-safe. Each call reads the current state. It does not isolate the members from

@@ -1,6 +1,5 @@
 package dev.packtable.store;
 
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

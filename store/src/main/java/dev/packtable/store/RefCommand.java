@@ -1,7 +1,5 @@
 package dev.packtable.store;
 
-import org.eclipse.jgit.lib.ObjectId;
-
 /** A compare-and-swap of one ref. The zero ID means "absent". */
 public record RefCommand(String name, ObjectId oldId, ObjectId newId) {
     public boolean isCreate() {

@@ -1,7 +1,6 @@
 package dev.packtable.store;
 
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** The {@code shallow} and {@code unshallow} lines of a response. */
 public record ShallowUpdate(List<ObjectId> shallowIds, List<ObjectId> unshallowIds) {}

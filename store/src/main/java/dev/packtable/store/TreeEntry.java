@@ -1,7 +1,6 @@
 package dev.packtable.store;
 
 import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * What a tree has under one name.
@@ -21,7 +20,7 @@ public record TreeEntry(int mode, ObjectId id) {
     }
 
     public static TreeEntry ofTree(ObjectId id) {
-        return new TreeEntry(FileMode.TYPE_TREE, id.copy());
+        return new TreeEntry(FileMode.TYPE_TREE, id);
     }
 
     public boolean isAbsent() {

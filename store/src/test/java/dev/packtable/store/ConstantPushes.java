@@ -12,7 +12,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** A store before each of whose table calls another push starts, and runs until it has ended or is paused. */
 final class ConstantPushes implements AutoCloseable {

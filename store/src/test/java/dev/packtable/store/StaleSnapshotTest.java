@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -217,7 +216,7 @@ class StaleSnapshotTest {
     /** The hasher gives all contents of one length the same ID. No ref reaches the pack's copy of the base. */
     @Test
     void thinPackCannotReplaceItsBaseWithACollidingObject() throws IOException {
-        IntFunction<ObjectId> idOfLength = length -> new ObjectId(length, 0, 0, 0, 0);
+        IntFunction<ObjectId> idOfLength = length -> ObjectId.fromString("%08x%032x".formatted(length, 0));
         try (RepositoryStore store =
                 fixture.createStore(fixture.tables, false, (_, content) -> idOfLength.apply(content.remaining()))) {
             for (String text : List.of("a", "bb")) {

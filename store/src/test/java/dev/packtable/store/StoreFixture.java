@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.StreamSupport;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** In-memory tables, stores on them, and a client. */
 public final class StoreFixture {

@@ -1,5 +1,7 @@
 package dev.packtable.store;
 
+import static dev.packtable.store.JgitIds.fromJgit;
+import static dev.packtable.store.JgitIds.toJgit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
@@ -31,7 +33,6 @@ import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.NullProgressMonitor;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.lib.TagBuilder;
@@ -74,16 +75,16 @@ public final class TestHistory {
         for (var file : files.entrySet()) {
             DirCacheEntry entry = new DirCacheEntry(file.getKey());
             entry.setFileMode(FileMode.REGULAR_FILE);
-            entry.setObjectId(createBlob(file.getValue()));
+            entry.setObjectId(toJgit(createBlob(file.getValue())));
             builder.add(entry);
         }
         builder.finish();
         CommitBuilder commit = new CommitBuilder();
         commit.setTreeId(index.writeTree(inserter));
-        commit.setParentIds(parents);
+        Arrays.stream(parents).forEach(parent -> commit.addParentId(toJgit(parent)));
         commit.setAuthor(createIdentity());
         commit.setCommitter(commit.getAuthor());
-        ObjectId id = inserter.insert(commit);
+        ObjectId id = fromJgit(inserter.insert(commit));
         filesByCommit.put(id, files);
         return id;
     }
@@ -100,33 +101,33 @@ public final class TestHistory {
     }
 
     public ObjectId createBlob(String content) throws IOException {
-        return inserter.insert(OBJ_BLOB, content.getBytes(ISO_8859_1));
+        return fromJgit(inserter.insert(OBJ_BLOB, content.getBytes(ISO_8859_1)));
     }
 
     public ObjectId createTag(ObjectId target, int type) throws IOException {
         TagBuilder tag = new TagBuilder();
-        tag.setObjectId(target, type);
+        tag.setObjectId(toJgit(target), type);
         tag.setTag("tag");
         tag.setTagger(createIdentity());
-        return inserter.insert(tag);
+        return fromJgit(inserter.insert(tag));
     }
 
     public long sumReachableSizes(Collection<ObjectId> tips) throws IOException {
         long sizeBytes = 0;
         for (ObjectId id : listReachable(tips)) {
-            sizeBytes += repository.open(id).getSize();
+            sizeBytes += repository.open(toJgit(id)).getSize();
         }
         return sizeBytes;
     }
 
     public byte[] readObject(ObjectId id) throws IOException {
         inserter.flush();
-        return repository.open(id).getBytes();
+        return repository.open(toJgit(id)).getBytes();
     }
 
     public ObjectId getTree(ObjectId commit) throws IOException {
         try (ObjectWalk walk = createWalk()) {
-            return walk.parseCommit(commit).getTree().copy();
+            return fromJgit(walk.parseCommit(toJgit(commit)).getTree());
         }
     }
 
@@ -134,13 +135,13 @@ public final class TestHistory {
         Set<ObjectId> ids = new HashSet<>();
         try (ObjectWalk walk = createWalk()) {
             for (ObjectId tip : tips) {
-                walk.markStart(walk.parseAny(tip));
+                walk.markStart(walk.parseAny(toJgit(tip)));
             }
             for (RevObject object = walk.next(); object != null; object = walk.next()) {
-                ids.add(object.copy());
+                ids.add(fromJgit(object));
             }
             for (RevObject object = walk.nextObject(); object != null; object = walk.nextObject()) {
-                ids.add(object.copy());
+                ids.add(fromJgit(object));
             }
         }
         return ids;
@@ -155,7 +156,7 @@ public final class TestHistory {
         try (PackWriter writer = new PackWriter(config, repository.newObjectReader())) {
             writer.setThin(true);
             writer.setDeltaBaseAsOffset(true);
-            writer.preparePack(NullProgressMonitor.INSTANCE, Set.copyOf(wants), Set.copyOf(haves));
+            writer.preparePack(NullProgressMonitor.INSTANCE, toJgit(wants), toJgit(haves));
             ByteArrayOutputStream pack = new ByteArrayOutputStream();
             writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, pack);
             return pack.toByteArray();
@@ -181,7 +182,7 @@ public final class TestHistory {
             parser.setNeedNewObjectIds(true);
             parser.parse(NullProgressMonitor.INSTANCE);
             List<ObjectId> ids = new ArrayList<>();
-            parser.getNewObjectIds().forEach(id -> ids.add(id.copy()));
+            parser.getNewObjectIds().forEach(id -> ids.add(fromJgit(id)));
             assertThat(Set.copyOf(ids))
                     .as("distinct objects")
                     .hasSize(ByteBuffer.wrap(pack).getInt(8));
@@ -194,7 +195,7 @@ public final class TestHistory {
         Map<ObjectId, Integer> offsets = new HashMap<>();
         objects.stream()
                 .filter(object -> object.getOffset() < pack.length - OBJECT_ID_LENGTH)
-                .forEach(object -> offsets.put(object.copy(), (int) object.getOffset()));
+                .forEach(object -> offsets.put(fromJgit(object), (int) object.getOffset()));
         Map<ObjectId, EntryHeader> headers = new HashMap<>();
         offsets.forEach((id, offset) -> {
             EntryHeader header = EntryHeader.parse(ByteBuffer.wrap(pack).position(offset)::get);

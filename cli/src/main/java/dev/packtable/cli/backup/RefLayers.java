@@ -2,6 +2,7 @@ package dev.packtable.cli.backup;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.packtable.store.ObjectId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Converts between ref maps and {@link StoredRefs}. Thread-safe. */
 final class RefLayers {

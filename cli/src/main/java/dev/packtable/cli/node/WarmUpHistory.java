@@ -2,6 +2,7 @@ package dev.packtable.cli.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.packtable.store.ObjectId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Creates the commits that a {@link WarmUp} pushes. It encodes no pack: it commits through the API, and fetches the result. */
 final class WarmUpHistory {

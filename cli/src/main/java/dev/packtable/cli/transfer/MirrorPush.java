@@ -5,6 +5,7 @@ import dev.packtable.cli.client.Git;
 import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.PackVerifier;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PushTooLargeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Does what {@code git push --mirror} does, and then reads back what it sent. Over HTTP, git compares each refspec with

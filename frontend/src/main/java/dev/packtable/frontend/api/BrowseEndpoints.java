@@ -9,12 +9,14 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.ArchiveFormat;
 import dev.packtable.frontend.browse.ArchiveVersion;
 import dev.packtable.frontend.browse.Blame;
+import dev.packtable.frontend.browse.Commit;
 import dev.packtable.frontend.browse.CommitDiff;
 import dev.packtable.frontend.browse.CommitInfo;
 import dev.packtable.frontend.browse.CommitLister;
 import dev.packtable.frontend.browse.ListingPage;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.store.History;
+import dev.packtable.store.ObjectId;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
@@ -26,8 +28,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /** The read API: commits, logs, comparisons, objects, diffs, blame and archives. */
@@ -68,7 +68,7 @@ final class BrowseEndpoints {
 
     void getCommit(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        RevCommit commit = browser.resolveCommit(call.getRevision());
+        ObjectId commit = browser.resolveCommit(call.getRevision()).getId();
         if (!ConditionalResponses.trySendNotModified(call, commit)) {
             call.sendJson(browser.describeCommit(commit));
         }
@@ -84,10 +84,10 @@ final class BrowseEndpoints {
                 .orElse(Long.MIN_VALUE);
         long until = call.findTime("until").map(Instant::getEpochSecond).orElse(Long.MAX_VALUE);
         if (!ConditionalResponses.trySendNotModified(
-                call, page.commit(), requireNonNullElse(page.base(), ObjectId.zeroId()))) {
+                call, page.commit().getId(), requireNonNullElse(page.base(), ObjectId.zeroId()))) {
             Stream<ObjectId> ids = browsers.combined()
                     .getHistory()
-                    .streamCommits(page.commit(), page.base(), call.getPathFilter(), since, until);
+                    .streamCommits(page.commit().getId(), page.base(), call.getPathFilter(), since, until);
             ListingPage<CommitInfo> commits = new CommitLister(
                             browsers.combined(), call.exchange().getQueryParameter("author", ""))
                     .listCommits(ids, page.skipCount(), pageSize);
@@ -99,8 +99,10 @@ final class BrowseEndpoints {
 
     void compareCommits(ApiCall call) throws IOException {
         BrowserPair browsers = openBrowsers(call);
-        RevCommit base = browsers.target().resolveCommit(call.exchange().getQueryParameter("base", Constants.HEAD));
-        RevCommit commit = browsers.source().resolveCommit(call.getRevision());
+        ObjectId base = browsers.target()
+                .resolveCommit(call.exchange().getQueryParameter("base", Constants.HEAD))
+                .getId();
+        ObjectId commit = browsers.source().resolveCommit(call.getRevision()).getId();
         if (!ConditionalResponses.trySendNotModified(call, commit, base)) {
             History history = browsers.combined().getHistory();
             List<ObjectId> mergeBases = history.findMergeBases(commit, List.of(base));
@@ -113,7 +115,7 @@ final class BrowseEndpoints {
 
     void getBlame(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        RevCommit commit = browser.resolveCommit(call.getRevision());
+        ObjectId commit = browser.resolveCommit(call.getRevision()).getId();
         boolean needsCommits = call.getFlag("commit");
         if (!ConditionalResponses.trySendNotModified(call, commit)) {
             List<Blame.Range> ranges = new Blame(browser).computeRanges(commit, call.getPath());
@@ -136,8 +138,9 @@ final class BrowseEndpoints {
     void getDiff(ApiCall call) throws IOException {
         BrowserPair browsers = openBrowsers(call);
         CommitPage page = CommitPage.parse(call, browsers, "base");
-        RevCommit commit = page.commit();
-        ObjectId base = page.base() != null || commit.getParentCount() == 0 ? page.base() : commit.getParent(0);
+        ObjectId commit = page.commit().getId();
+        List<ObjectId> parentIds = page.commit().getParentIds();
+        ObjectId base = page.base() != null || parentIds.isEmpty() ? page.base() : parentIds.getFirst();
         boolean isPaged = !call.exchange().getQueryParameter("page_size", "").isEmpty()
                 || !call.getPagePosition().isEmpty();
         int fileCount = isPaged ? call.getPageSize() : MAX_DIFF_PATH_COUNT;
@@ -166,13 +169,13 @@ final class BrowseEndpoints {
         RepositoryBrowser browser = openBrowser(call);
         String extension = call.exchange().getQueryParameter("format", "tar.gz");
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
-        RevCommit commit = browser.resolveCommit(call.getRevision());
+        Commit commit = browser.resolveCommit(call.getRevision());
         if (ConditionalResponses.trySendNotModified(call, ArchiveVersion.compute(browser, commit))) {
             return;
         }
         call.acquireSlot(Workload.DOWNLOAD);
         String directoryName = call.getRepositoryName().getLastLevel() + "-"
-                + commit.abbreviate(12).name();
+                + commit.getId().abbreviate(12).name();
         call.exchange()
                 .setHeader(
                         HttpHeaderNames.CONTENT_DISPOSITION,

@@ -8,12 +8,14 @@ import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.browse.BranchMerger;
+import dev.packtable.frontend.browse.Commit;
 import dev.packtable.frontend.browse.CommitWriter;
 import dev.packtable.frontend.browse.MergeConflictException;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.Ref;
@@ -25,14 +27,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /** Applies calls for one ref to each other's results on the heap, and publishes them as one push. Not thread-safe. */
 final class CommitChain {
     /** The effect of one call. {@code command} has the same ID twice if there was nothing to add. */
-    record Link(CommitCall call, RefCommand command, RevCommit tip) {
+    record Link(CommitCall call, RefCommand command, Commit tip) {
         boolean isChange() {
             return !command.oldId().equals(command.newId());
         }
@@ -53,13 +53,12 @@ final class CommitChain {
         refName = first.body().getRefName();
         checkWritable(first, browsers.target().getRepository());
         firstWriter = first.body().createWriter(browsers.combined());
-        RevCommit topic = resolveTopic(first, browsers.source());
+        Commit topic = resolveTopic(first, browsers.source());
 
         ObjectId oldId = readOldId(first.body());
-        RevCommit tip =
-                oldId.equals(ObjectId.zeroId()) ? null : browsers.target().resolveCommit(oldId.name());
+        Commit tip = oldId.equals(ObjectId.zeroId()) ? null : browsers.target().resolveCommit(oldId.name());
         if (tip != null) {
-            storedHeads.add(tip);
+            storedHeads.add(tip.getId());
         }
         addLink(first, firstWriter, oldId, tip, topic);
     }
@@ -91,7 +90,7 @@ final class CommitChain {
                 return false;
             }
             checkWritable(call, target);
-            RevCommit topic = resolveTopic(call, new RepositoryBrowser(source, grant));
+            Commit topic = resolveTopic(call, new RepositoryBrowser(source, grant));
             Link last = links.getLast();
             addLink(
                     call,
@@ -138,7 +137,7 @@ final class CommitChain {
         RefEndpoints.requireUpdated(List.of(links.getFirst().command()), List.of(result));
     }
 
-    private static @Nullable RevCommit resolveTopic(CommitCall call, RepositoryBrowser source) throws IOException {
+    private static @Nullable Commit resolveTopic(CommitCall call, RepositoryBrowser source) throws IOException {
         return call.body() instanceof CommitRequests.MergeBody merge ? source.resolveCommit(merge.getRevision()) : null;
     }
 
@@ -157,16 +156,15 @@ final class CommitChain {
     }
 
     private void addLink(
-            CommitCall call, CommitWriter writer, ObjectId oldId, @Nullable RevCommit oldTip, @Nullable RevCommit topic)
+            CommitCall call, CommitWriter writer, ObjectId oldId, @Nullable Commit oldTip, @Nullable Commit topic)
             throws IOException, MergeConflictException {
-        RevCommit tip = topic != null && call.body() instanceof CommitRequests.MergeBody merge
+        Commit tip = topic != null && call.body() instanceof CommitRequests.MergeBody merge
                 ? mergeTopic(merge, writer, oldTip, topic)
                 : writer.commitEdits(oldTip, call.edits(), call.body().getMessage());
-        links.add(new Link(call, new RefCommand(refName, oldId, tip.equals(oldTip) ? oldId : tip.copy()), tip));
+        links.add(new Link(call, new RefCommand(refName, oldId, tip.equals(oldTip) ? oldId : tip.getId()), tip));
     }
 
-    private RevCommit mergeTopic(
-            CommitRequests.MergeBody body, CommitWriter writer, @Nullable RevCommit target, RevCommit topic)
+    private Commit mergeTopic(CommitRequests.MergeBody body, CommitWriter writer, @Nullable Commit target, Commit topic)
             throws IOException, MergeConflictException {
         if (target == null) {
             throw new InvalidRequestException("ref must exist before anything is merged into it");
@@ -174,8 +172,8 @@ final class CommitChain {
         BranchMerger merger = new BranchMerger(browsers.combined(), writer, storedHeads);
         return switch (requireNonNullElse(body.method(), CommitRequests.Method.MERGE)) {
             case MERGE -> {
-                RevCommit tip = merger.merge(target, topic, body.getMessage());
-                storedHeads.add(topic);
+                Commit tip = merger.merge(target, topic, body.getMessage());
+                storedHeads.add(topic.getId());
                 yield tip;
             }
             case SQUASH -> merger.squash(target, topic, body.getMessage());

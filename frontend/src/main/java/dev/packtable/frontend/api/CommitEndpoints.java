@@ -35,8 +35,8 @@ final class CommitEndpoints {
             String oldId) {
         static ResultJson from(CommitChain.Link link) {
             return new ResultJson(
-                    link.tip().name(),
-                    link.tip().getTree().name(),
+                    link.tip().getId().name(),
+                    link.tip().getTreeId().name(),
                     link.call().body().onCurrentTip() ? link.command().oldId().name() : null);
         }
     }

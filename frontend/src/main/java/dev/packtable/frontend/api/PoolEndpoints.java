@@ -12,6 +12,8 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.Ref;
@@ -23,7 +25,6 @@ import java.io.PushbackInputStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Reads whole pools, for backups. They cross the isolation between forks, so each needs admin permission on {@code *}. */
@@ -91,7 +92,7 @@ final class PoolEndpoints {
                 body.unread(firstByte);
             }
             String id = new String(body.readNBytes(OBJECT_ID_STRING_LENGTH), ISO_8859_1);
-            if (!ObjectId.isId(id) || body.read() != '\n') {
+            if (!ObjectFormat.SHA_1.isId(id) || body.read() != '\n') {
                 throw new InvalidRequestException(
                         "line " + (wants.size() + haves.size() + 1) + " must be an object ID, with ^ before a have");
             }

@@ -11,13 +11,13 @@ import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.DatedRef;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Ref;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Lists refs by name or by committer date. */

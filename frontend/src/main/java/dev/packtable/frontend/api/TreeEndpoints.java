@@ -8,13 +8,13 @@ import dev.packtable.frontend.browse.ListingPage;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Lists and searches the files of one commit or tree. */
@@ -120,6 +120,6 @@ final class TreeEndpoints {
         Map<String, TreeEntry> entries = new LinkedHashMap<>();
         listing.items().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
         return browser.getHistory()
-                .findLastCommits(browser.resolveCommit(page.revisionId().name()), call.getPath(), entries);
+                .findLastCommits(browser.resolveCommit(page.revisionId().name()).getId(), call.getPath(), entries);
     }
 }

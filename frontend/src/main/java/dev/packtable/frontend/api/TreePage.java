@@ -2,12 +2,12 @@ package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.browse.ListingPage;
 import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * A position in a listing of one commit or tree. Its token names that, so later pages are unaffected when a branch moves.

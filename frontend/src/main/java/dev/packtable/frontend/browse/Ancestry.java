@@ -1,6 +1,7 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.History;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,8 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +30,7 @@ record Ancestry(RepositoryBrowser browser, Set<ObjectId> pendingIds, Set<ObjectI
                 ancestry.publishedTips.add(id);
             } else if (ancestry.pendingIds.add(id)) {
                 RequestMemory.reserveMemory(BYTES_PER_COMMIT);
-                for (RevCommit parent : RevCommit.parse(browser.getReader().readContent(browser.getObject(id)))
-                        .getParents()) {
-                    queue.add(parent.copy());
-                }
+                queue.addAll(new Commit(id, browser.getReader().readContent(browser.getObject(id))).getParentIds());
             }
         }
         return ancestry;

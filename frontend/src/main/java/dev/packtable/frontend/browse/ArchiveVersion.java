@@ -2,17 +2,15 @@ package dev.packtable.frontend.browse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeEntry;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 
 /** Identifies the content of a commit's archive, which {@code export-subst} makes depend on the refs too. */
 public final class ArchiveVersion {
@@ -22,27 +20,27 @@ public final class ArchiveVersion {
     private ArchiveVersion() {}
 
     /** Returns an ID that changes whenever the archive does. */
-    public static ObjectId compute(RepositoryBrowser browser, RevCommit commit) {
+    public static ObjectId compute(RepositoryBrowser browser, Commit commit) {
         boolean mayUseSubstitution = mayUseSubstitution(browser.getReader(), commit);
         // The download can then be queued for minutes.
         browser.getReader().releaseWorkingMemory();
         if (!mayUseSubstitution) {
-            return commit;
+            return commit.getId();
         }
-        MessageDigest digest = Constants.newMessageDigest();
+        MessageDigest digest = commit.getId().getFormat().createDigest();
         Consumer<String> addLine = line -> digest.update((line + "\n").getBytes(ISO_8859_1));
-        addLine.accept(commit.name() + " " + browser.getRefs().getHeadTarget());
+        addLine.accept(commit.getId().name() + " " + browser.getRefs().getHeadTarget());
         browser.getRefs()
                 .streamRefs("", "")
                 .forEach(ref -> addLine.accept(ref.id().name() + " " + ref.name()));
         // Abbreviations also depend on the objects of hidden refs.
-        Stream.<ObjectId>concat(Stream.of(commit, commit.getTree()), Arrays.stream(commit.getParents()))
+        Stream.concat(Stream.of(commit.getId(), commit.getTreeId()), commit.getParentIds().stream())
                 .map(browser.getHistory()::abbreviateId)
                 .forEach(addLine);
         return ObjectId.fromRaw(digest.digest());
     }
 
-    private static boolean mayUseSubstitution(StoreObjectReader reader, RevCommit commit) {
+    private static boolean mayUseSubstitution(StoreObjectReader reader, Commit commit) {
         Iterator<PathChange> paths =
                 new TreeReader(reader).compareTrees(TreeEntry.ABSENT, RepositoryBrowser.getRoot(commit));
         Set<ObjectId> searchedIds = new HashSet<>();

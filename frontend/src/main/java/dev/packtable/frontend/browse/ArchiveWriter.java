@@ -3,6 +3,7 @@ package dev.packtable.frontend.browse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.BufferedOutputStream;
@@ -23,8 +24,6 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.eclipse.jgit.attributes.Attributes;
 import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.util.RawParseUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +59,11 @@ final class ArchiveWriter {
     /** Like git, the writer adds a directory only once it meets a file below it. */
     private final Deque<String> unwrittenDirectories = new ArrayDeque<>();
 
-    ArchiveWriter(StoreObjectReader reader, RevCommit commit, CommitFormat commitFormat, String directoryName) {
+    ArchiveWriter(StoreObjectReader reader, Commit commit, CommitFormat commitFormat, String directoryName) {
         this.commitFormat = commitFormat;
         attributeStack = new AttributeStack(reader);
         this.reader = reader;
-        treeId = commit.getTree();
+        treeId = commit.getTreeId();
         time = FileTime.from(Integer.toUnsignedLong(commit.getCommitTime()), TimeUnit.SECONDS);
         this.directoryName = directoryName;
     }

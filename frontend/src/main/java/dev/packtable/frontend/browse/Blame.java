@@ -4,6 +4,7 @@ import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
@@ -20,8 +21,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.util.RawParseUtils;
 
 /** Attributes each line of a file to a commit, as {@code git blame} does. Serves one call. Not thread-safe. */
@@ -68,7 +67,7 @@ public final class Blame {
         differ = new LineDiffer(reader);
     }
 
-    public List<Range> computeRanges(RevCommit commit, String path) throws IOException {
+    public List<Range> computeRanges(ObjectId commit, String path) throws IOException {
         browser.getHistory().prefetchVersions(commit, path);
         int lineCount = readText(browser.resolveBlob(commit, path)).size();
         RequestMemory.reserveMemory((long) LINE_OVERHEAD_BYTES * lineCount);

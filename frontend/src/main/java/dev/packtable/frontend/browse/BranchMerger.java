@@ -6,6 +6,7 @@ import dev.packtable.frontend.browse.TreeMerger.Result;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.History;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
@@ -17,8 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
 
 /**
  * Merges, squashes or rebases one commit into another. Each method returns the new tip, which is {@code target} itself
@@ -49,38 +48,36 @@ public final class BranchMerger {
     }
 
     /** As {@code git merge --no-ff}. */
-    public RevCommit merge(RevCommit target, RevCommit topic, String message)
-            throws IOException, MergeConflictException {
+    public Commit merge(Commit target, Commit topic, String message) throws IOException, MergeConflictException {
         List<ObjectId> bases = findBases(topic);
-        return bases.contains(topic)
+        return bases.contains(topic.getId())
                 ? target
                 : writer.createCommit(mergeCommits(bases, target, topic), List.of(target, topic), message);
     }
 
     /** As {@code git merge --squash}. */
-    public RevCommit squash(RevCommit target, RevCommit topic, String message)
-            throws IOException, MergeConflictException {
+    public Commit squash(Commit target, Commit topic, String message) throws IOException, MergeConflictException {
         TreeEntry root = mergeCommits(findBases(topic), target, topic);
         return hasSameFiles(root, getRoot(target)) ? target : writer.createCommit(root, List.of(target), message);
     }
 
     /** As {@code git rebase TARGET TOPIC}: drops merges, and the commits whose change {@code target} already has. */
-    public RevCommit rebase(RevCommit target, RevCommit topic) throws IOException, MergeConflictException {
+    public Commit rebase(Commit target, Commit topic) throws IOException, MergeConflictException {
         var _ = findBases(topic);
         PatchMatcher patches = new PatchMatcher(browser.getReader(), differ, readAttributes(topic));
-        RevCommit tip = target;
-        for (RevCommit commit : listRebasedCommits(target, topic)) {
+        Commit tip = target;
+        for (Commit commit : listRebasedCommits(target, topic)) {
             if (isAlreadyApplied(commit, target, topic, patches)) {
                 continue;
             }
-            if (commit.getParentCount() == 1 && commit.getParent(0).equals(tip)) {
+            if (commit.getParentIds().equals(List.of(tip.getId()))) {
                 tip = commit;
                 continue;
             }
             TreeEntry base = readParentRoot(commit);
             Result result =
                     mergeTrees(Result.ofTree(base), Result.ofTree(getRoot(tip)), getRoot(commit), readAttributes(tip));
-            TreeEntry root = requireClean(result, "commit " + commit.name());
+            TreeEntry root = requireClean(result, "commit " + commit.getId().name());
             if (!hasSameFiles(root, getRoot(tip)) || base.equals(getRoot(commit))) {
                 tip = writer.copyCommit(commit, root, tip);
             }
@@ -94,15 +91,15 @@ public final class BranchMerger {
                 || TreeMerger.listChanges(browser.getReader(), otherRoot, root).isEmpty();
     }
 
-    private List<ObjectId> findBases(RevCommit topic) throws MergeConflictException {
-        List<ObjectId> bases = history.findMergeBases(topic, storedHeads);
+    private List<ObjectId> findBases(Commit topic) throws MergeConflictException {
+        List<ObjectId> bases = history.findMergeBases(topic.getId(), storedHeads);
         if (bases.isEmpty()) {
             throw new MergeConflictException("the commits have no common ancestor", List.of());
         }
         return bases;
     }
 
-    private TreeEntry mergeCommits(List<ObjectId> bases, RevCommit target, RevCommit topic)
+    private TreeEntry mergeCommits(List<ObjectId> bases, Commit target, Commit topic)
             throws IOException, MergeConflictException {
         MergeAttributes attributes = readAttributes(target);
         Result base = mergeBases(bases, attributes);
@@ -160,7 +157,7 @@ public final class BranchMerger {
         return new Result(result.root(), contentConflicts, pathConflicts);
     }
 
-    private MergeAttributes readAttributes(RevCommit commit) {
+    private MergeAttributes readAttributes(Commit commit) {
         return new MergeAttributes(browser.getReader(), getRoot(commit));
     }
 
@@ -178,8 +175,8 @@ public final class BranchMerger {
         return union;
     }
 
-    private List<RevCommit> listRebasedCommits(RevCommit target, RevCommit topic) throws IOException {
-        List<ObjectId> ids = history.streamCommits(topic, target, "")
+    private List<Commit> listRebasedCommits(Commit target, Commit topic) throws IOException {
+        List<ObjectId> ids = history.streamCommits(topic.getId(), target.getId(), "")
                 .limit(MAX_REBASED_COMMIT_COUNT + 1)
                 .toList();
         if (ids.size() > MAX_REBASED_COMMIT_COUNT) {
@@ -187,15 +184,17 @@ public final class BranchMerger {
                     Problem.CONTENT_TOO_LARGE, "a rebase may have at most " + MAX_REBASED_COMMIT_COUNT + " commits");
         }
         browser.prefetchObjects(ids.stream());
-        List<RevCommit> commits = new ArrayList<>();
-        addAncestorsFirst(topic, new HashSet<>(ids), commits);
-        return commits.stream().filter(commit -> commit.getParentCount() <= 1).toList();
+        List<Commit> commits = new ArrayList<>();
+        addAncestorsFirst(topic.getId(), new HashSet<>(ids), commits);
+        return commits.stream()
+                .filter(commit -> commit.getParentIds().size() <= 1)
+                .toList();
     }
 
-    private void addAncestorsFirst(ObjectId id, Set<ObjectId> remaining, List<RevCommit> commits) throws IOException {
+    private void addAncestorsFirst(ObjectId id, Set<ObjectId> remaining, List<Commit> commits) throws IOException {
         if (remaining.remove(id)) {
-            RevCommit commit = browser.readCommit(id);
-            for (RevCommit parent : commit.getParents()) {
+            Commit commit = browser.readCommit(id);
+            for (ObjectId parent : commit.getParentIds()) {
                 addAncestorsFirst(parent, remaining, commits);
             }
             commits.add(commit);
@@ -203,16 +202,16 @@ public final class BranchMerger {
     }
 
     /** Returns whether a commit that only {@code target} reaches has the same patch. It must change the same paths. */
-    private boolean isAlreadyApplied(RevCommit commit, RevCommit target, RevCommit topic, PatchMatcher patches)
+    private boolean isAlreadyApplied(Commit commit, Commit target, Commit topic, PatchMatcher patches)
             throws IOException, MergeConflictException {
-        List<String> paths = listPaths(commit);
+        List<String> paths = listPaths(commit.getId());
         if (paths.isEmpty()) {
             return false;
         }
-        for (ObjectId candidate :
-                history.streamFullHistory(target, topic, paths.getFirst()).toList()) {
+        for (ObjectId candidate : history.streamFullHistory(target.getId(), topic.getId(), paths.getFirst())
+                .toList()) {
             if (paths.equals(listPaths(candidate))
-                    && patches.hasSamePatches(listChanges(commit), listChanges(candidate))) {
+                    && patches.hasSamePatches(listChanges(commit.getId()), listChanges(candidate))) {
                 return true;
             }
         }
@@ -227,8 +226,8 @@ public final class BranchMerger {
     private List<PathChange> listChanges(ObjectId commitId) throws IOException {
         List<PathChange> changes = changesByCommit.get(commitId);
         if (changes == null) {
-            RevCommit commit = browser.readCommit(commitId);
-            changes = commit.getParentCount() > 1
+            Commit commit = browser.readCommit(commitId);
+            changes = commit.getParentIds().size() > 1
                     ? List.of()
                     : TreeMerger.listChanges(browser.getReader(), readParentRoot(commit), getRoot(commit));
             RequestMemory.reserveMemory(
@@ -238,7 +237,9 @@ public final class BranchMerger {
         return changes;
     }
 
-    private TreeEntry readParentRoot(RevCommit commit) throws IOException {
-        return commit.getParentCount() == 0 ? TreeEntry.ABSENT : browser.readRoot(commit.getParent(0));
+    private TreeEntry readParentRoot(Commit commit) throws IOException {
+        return commit.getParentIds().isEmpty()
+                ? TreeEntry.ABSENT
+                : browser.readRoot(commit.getParentIds().getFirst());
     }
 }

@@ -1,13 +1,13 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.BulkReader;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.OptionalInt;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

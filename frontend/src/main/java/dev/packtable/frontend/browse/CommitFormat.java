@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RequestMemory;
 import java.time.OffsetDateTime;
@@ -18,7 +19,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

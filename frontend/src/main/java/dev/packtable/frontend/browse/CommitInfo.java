@@ -6,19 +6,17 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.ObjectId;
 import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.PersonIdent;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /** A commit, with its text decoded from the commit's own encoding. Only a signed one has the last two fields. */
@@ -38,16 +36,16 @@ public record CommitInfo(
     private static final Map<String, String> JAVA_ENCODINGS =
             Map.of("latin-1", "ISO-8859-1", "cp932", "windows-31j", "cp949", "x-windows-949");
 
-    static CommitInfo from(RevCommit commit) {
-        RevCommit text = convertToUtf8(commit);
-        Optional<CommitSignature> signed = CommitSignature.parse(commit.getRawBuffer());
+    static CommitInfo from(Commit commit) {
+        Commit text = convertToUtf8(commit);
+        Optional<CommitSignature> signed = CommitSignature.parse(commit.getContent());
         return new CommitInfo(
-                commit.name(),
-                commit.getTree().name(),
-                Arrays.stream(commit.getParents()).map(ObjectId::name).toList(),
-                parsePerson(text::getAuthorIdent),
-                parsePerson(text::getCommitterIdent),
-                text.getFullMessage(),
+                commit.getId().name(),
+                commit.getTreeId().name(),
+                commit.getParentIds().stream().map(ObjectId::name).toList(),
+                parsePerson(text::parseAuthor),
+                parsePerson(text::parseCommitter),
+                text.parseMessage(),
                 signed.map(parts -> Latin1Strings.toText(parts.signature())).orElse(null),
                 signed.map(parts -> Base64.getEncoder()
                                 .encodeToString(parts.payload().getBytes(ISO_8859_1)))
@@ -76,15 +74,17 @@ public record CommitInfo(
     }
 
     /** JGit ignores the declared encoding of bytes that are also valid UTF-8, as all of ISO-2022-JP is. */
-    static RevCommit convertToUtf8(RevCommit commit) {
-        Charset charset = resolveCharset(requireNonNullElse(commit.getEncodingName(), "utf-8"));
+    static Commit convertToUtf8(Commit commit) {
+        Charset charset = resolveCharset(requireNonNullElse(commit.parseEncodingName(), "utf-8"));
         if (charset.equals(UTF_8)) {
             return commit;
         }
-        String content = new String(commit.getRawBuffer(), charset);
+        String content = new String(commit.getContent(), charset);
         // Like git, keep the bytes of a commit that is not in the encoding that it declares.
         return content.startsWith("tree ") && content.indexOf('\uFFFD') < 0
-                ? RevCommit.parse(content.replaceFirst("\nencoding [^\n]*", "").getBytes(UTF_8))
+                ? new Commit(
+                        commit.getId(),
+                        content.replaceFirst("\nencoding [^\n]*", "").getBytes(UTF_8))
                 : commit;
     }
 }

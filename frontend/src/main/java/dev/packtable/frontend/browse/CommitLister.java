@@ -1,13 +1,11 @@
 package dev.packtable.frontend.browse;
 
+import dev.packtable.store.ObjectId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.util.RawParseUtils;
 
 /** Reads the commits of one page of a log. {@code author} is a byte string, which is empty to select every commit. */
 public record CommitLister(RepositoryBrowser browser, String author) {
@@ -40,15 +38,8 @@ public record CommitLister(RepositoryBrowser browser, String author) {
 
     /** Returns {@code NAME <EMAIL>} as a byte string in UTF-8. The commit is not retained. */
     private String readAuthor(ObjectId id) {
-        byte[] stored = browser.getReader().readContent(browser.getObject(id));
-        byte[] commit = RawParseUtils.encoding(stored, 0) < 0
-                ? stored
-                : CommitInfo.convertToUtf8(RevCommit.parse(stored)).getRawBuffer();
-        int start = RawParseUtils.author(commit, 0);
-        if (start < 0) {
-            return "";
-        }
-        String line = RawParseUtils.extractBinaryString(commit, start, RawParseUtils.nextLF(commit, start));
+        byte[] content = browser.getReader().readContent(browser.getObject(id));
+        String line = CommitInfo.convertToUtf8(new Commit(id, content)).getAuthorLine();
         return line.substring(0, line.lastIndexOf('>') + 1);
     }
 }

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.browse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
@@ -17,10 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.PersonIdent;
-import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /** Creates commits on the heap of one request. Only a push of {@link #createPack} stores them. Not thread-safe. */
@@ -46,7 +45,7 @@ public final class CommitWriter {
     }
 
     /** Creates a root commit if {@code parent} is null. */
-    public RevCommit commitEdits(@Nullable RevCommit parent, List<FileEdit> edits, String message) throws IOException {
+    public Commit commitEdits(@Nullable Commit parent, List<FileEdit> edits, String message) throws IOException {
         TreeEntry oldRoot = parent == null ? TreeEntry.ABSENT : RepositoryBrowser.getRoot(parent);
         Map<String, TreeEntry> oldEntries = new TreeReader(reader)
                 .findEntries(oldRoot, edits.stream().map(FileEdit::path).toList());
@@ -67,23 +66,22 @@ public final class CommitWriter {
         return reader.createPack();
     }
 
-    RevCommit createCommit(TreeEntry root, List<RevCommit> parents, String message) throws IOException {
-        CommitBuilder commit = new CommitBuilder();
-        commit.setTreeId(root.id());
-        commit.setParentIds(parents);
-        commit.setAuthor(author);
-        commit.setCommitter(committer);
-        commit.setMessage(message.endsWith("\n") ? message : message + "\n");
-        return addCommit(commit.build());
+    Commit createCommit(TreeEntry root, List<Commit> parents, String message) throws IOException {
+        StringBuilder text = new StringBuilder("tree " + root.id().name() + "\n");
+        parents.forEach(parent -> text.append("parent " + parent.getId().name() + "\n"));
+        text.append("author " + author.toExternalString() + "\ncommitter " + committer.toExternalString() + "\n\n");
+        text.append(message.endsWith("\n") ? message : message + "\n");
+        return addCommit(text.toString().getBytes(UTF_8));
     }
 
     /** Keeps the author and message of {@code original}, and drops its signature. */
-    RevCommit copyCommit(RevCommit original, TreeEntry root, RevCommit parent) {
+    Commit copyCommit(Commit original, TreeEntry root, Commit parent) {
         // One encoding applies to the whole commit, and the committer is in UTF-8.
-        RevCommit text =
+        Commit text =
                 committer.toExternalString().matches("\\p{ASCII}*") ? original : CommitInfo.convertToUtf8(original);
-        String[] parts = new String(text.getRawBuffer(), ISO_8859_1).split("\n\n", 2);
-        List<String> headers = new ArrayList<>(List.of("tree " + root.id().name(), "parent " + parent.name()));
+        String[] parts = new String(text.getContent(), ISO_8859_1).split("\n\n", 2);
+        List<String> headers = new ArrayList<>(
+                List.of("tree " + root.id().name(), "parent " + parent.getId().name()));
         findHeader(parts[0], "author ").ifPresent(headers::add);
         headers.add("committer " + Latin1Strings.fromText(committer.toExternalString()));
         findHeader(parts[0], "encoding ").ifPresent(headers::add);
@@ -91,9 +89,8 @@ public final class CommitWriter {
                 (String.join("\n", headers) + "\n\n" + (parts.length > 1 ? parts[1] : "")).getBytes(ISO_8859_1));
     }
 
-    private RevCommit addCommit(byte[] content) {
-        reader.createObject(OBJ_COMMIT, content);
-        return RevCommit.parse(content);
+    private Commit addCommit(byte[] content) {
+        return new Commit(reader.createObject(OBJ_COMMIT, content), content);
     }
 
     private TreeEntry createEntry(FileEdit edit, TreeEntry oldEntry) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.attributes.Attributes;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** A file's content after the conversions that its attributes select, as {@code git archive} applies them. */
 record ExportedFile(long sizeBytes, ContentWriter writer) {

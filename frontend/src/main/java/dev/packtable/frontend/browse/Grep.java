@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.BulkReader;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.BulkReader;
+import dev.packtable.store.ObjectId;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * A Bloom filter of the 4-byte sequences of a file, without ASCII case. It has a bit for each byte of the file, and lets a

@@ -11,11 +11,15 @@ import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.AbbreviatedObjectId;
 import dev.packtable.store.BulkReader;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,10 +32,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.AbbreviatedObjectId;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.revwalk.RevWalk;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one repository's commits, trees and blobs for one request. Revisions and paths are byte strings. Not thread-safe. */
@@ -43,11 +43,13 @@ public final class RepositoryBrowser {
     private final StoreObjectReader reader;
     private final TreeReader trees;
     private final History history;
-    private final RevWalk walk;
+
     private final BulkReader bulkReader;
 
     /** The reader reserves memory for one decoded copy of a commit, however often a response has it. */
     private final Map<ObjectId, CommitInfo> commitInfos = new HashMap<>();
+
+    private final Map<ObjectId, Commit> commits = new HashMap<>();
 
     public RepositoryBrowser(Repository repository, Grant grant) {
         this(repository, repository, new VisibleRefs(repository, grant));
@@ -62,7 +64,7 @@ public final class RepositoryBrowser {
                         ? List.of(repository)
                         : List.of(repository, source));
         trees = new TreeReader(reader);
-        walk = new RevWalk(reader);
+
         bulkReader = repository.openBulkReader();
     }
 
@@ -80,8 +82,8 @@ public final class RepositoryBrowser {
     }
 
     /** Returns the commit that a full object ID, a ref name or an abbreviated ID leads to, in that precedence. */
-    public RevCommit resolveCommit(String revision) throws IOException {
-        return walk.parseCommit(resolveRevision(revision, type -> type == OBJ_COMMIT));
+    public Commit resolveCommit(String revision) throws IOException {
+        return readCommit(resolveRevision(revision, type -> type == OBJ_COMMIT));
     }
 
     /** Like {@link #resolveCommit}, and also accepts a tree or a tag of one. An abbreviated ID never means a tree. */
@@ -99,15 +101,15 @@ public final class RepositoryBrowser {
         targets.values().removeIf(id -> reader.findObject(id).isEmpty());
         for (Map.Entry<String, ObjectId> target : targets.entrySet()) {
             if (getObject(target.getValue()).getType() == OBJ_TAG) {
-                target.setValue(walk.peel(walk.parseAny(target.getValue())).copy());
+                target.setValue(peelTag(target.getValue()));
             }
         }
         return targets;
     }
 
     public CommitInfo describeCommit(ObjectId id) throws IOException {
-        RevCommit commit = readCommit(id);
-        return commitInfos.computeIfAbsent(commit, _ -> CommitInfo.from(commit));
+        Commit commit = readCommit(id);
+        return commitInfos.computeIfAbsent(id, _ -> CommitInfo.from(commit));
     }
 
     /** Returns null if the reachable object {@code id} is not a commit. */
@@ -182,19 +184,19 @@ public final class RepositoryBrowser {
         reader.prefetchObjects(ids);
     }
 
-    public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output)
+    public void writeArchive(Commit commit, ArchiveFormat format, String directoryName, OutputStream output)
             throws IOException {
         CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit));
         new ArchiveWriter(reader, commit, commitFormat, directoryName).writeArchive(format, output);
     }
 
-    RevCommit readCommit(ObjectId id) throws IOException {
-        return walk.parseCommit(id);
+    Commit readCommit(ObjectId id) throws IOException {
+        return commits.computeIfAbsent(id, _ -> new Commit(id, reader.readRetainedContent(id, OBJ_COMMIT)));
     }
 
     /** Returns the tree of a commit, a tree itself, or an absent entry for a blob. */
     public TreeEntry readRoot(ObjectId id) throws IOException {
-        return switch (reader.getObject(id.copy()).getType()) {
+        return switch (reader.getObject(id).getType()) {
             case OBJ_COMMIT -> getRoot(readCommit(id));
             case OBJ_TREE -> TreeEntry.ofTree(id);
             default -> TreeEntry.ABSENT;
@@ -213,21 +215,30 @@ public final class RepositoryBrowser {
         return refs;
     }
 
-    static TreeEntry getRoot(RevCommit commit) {
-        return TreeEntry.ofTree(commit.getTree());
+    static TreeEntry getRoot(Commit commit) {
+        return TreeEntry.ofTree(commit.getTreeId());
+    }
+
+    private ObjectId peelTag(ObjectId tagId) {
+        ObjectId id = tagId;
+        for (GitObject object = getObject(id); object.getType() == OBJ_TAG; object = reader.getObject(id)) {
+            RequestCancellation.checkCancelled();
+            id = id.getFormat().parseId(reader.readContent(object), "object ".length());
+        }
+        return id;
     }
 
     private ObjectId resolveRevision(String revision, IntPredicate isExpectedType) throws IOException {
         ObjectId id = findTargets(List.of(revision)).get(revision);
         if (id == null || !isExpectedType.test(getObject(id).getType())) {
-            throw createNotFound(ObjectId.isId(revision) || id != null ? "commit" : "ref", revision);
+            throw createNotFound(ObjectFormat.SHA_1.isId(revision) || id != null ? "commit" : "ref", revision);
         }
         return id;
     }
 
     /** Does not check that the repository reaches a full ID. */
     private Optional<ObjectId> findRevisionId(String revision) {
-        return ObjectId.isId(revision)
+        return ObjectFormat.SHA_1.isId(revision)
                 ? Optional.of(ObjectId.fromString(revision))
                 : refs.expandName(revision).stream()
                         .findFirst()
@@ -244,14 +255,14 @@ public final class RepositoryBrowser {
     }
 
     private Optional<ObjectId> findId(String text, IntPredicate isExpectedType) {
-        if (ObjectId.isId(text)) {
+        if (ObjectFormat.SHA_1.isId(text)) {
             return Optional.of(ObjectId.fromString(text))
                     .filter(id -> reader.findObject(id).isPresent());
         }
-        if (text.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(text)) {
+        if (text.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(text, ObjectFormat.SHA_1)) {
             return Optional.empty();
         }
-        AbbreviatedObjectId prefix = AbbreviatedObjectId.fromString(text);
+        AbbreviatedObjectId prefix = new AbbreviatedObjectId(text);
         // Unlike a full ID, an abbreviation can be guessed.
         Map<ObjectId, Integer> typesById =
                 refs.isFiltered() ? history.findVisibleByPrefix(prefix) : history.findByPrefix(prefix);

@@ -1,39 +1,25 @@
 package dev.packtable.frontend.browse;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-
 import com.google.protobuf.ByteString;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.eclipse.jgit.errors.IncorrectObjectTypeException;
-import org.eclipse.jgit.errors.MissingObjectException;
-import org.eclipse.jgit.internal.storage.pack.PackWriter;
-import org.eclipse.jgit.lib.AbbreviatedObjectId;
-import org.eclipse.jgit.lib.AnyObjectId;
-import org.eclipse.jgit.lib.NullProgressMonitor;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectInserter;
-import org.eclipse.jgit.lib.ObjectLoader;
-import org.eclipse.jgit.lib.ObjectReader;
-import org.eclipse.jgit.lib.ObjectStream;
-import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.storage.pack.PackConfig;
+import org.eclipse.jgit.lib.Constants;
 
-/** Presents the objects that some repositories reach to JGit, for one request. Holds no resources. Not thread-safe. */
-final class StoreObjectReader extends ObjectReader {
+/** Reads the objects that some repositories reach, for one request. Holds no resources. Not thread-safe. */
+final class StoreObjectReader {
     private static final int MAX_BATCH_SIZE = 25_000;
     private static final int MIN_KNOWN_OBJECT_LIMIT = 4_000;
     private static final long KNOWN_OBJECT_BYTES = 200;
@@ -76,16 +62,12 @@ final class StoreObjectReader extends ObjectReader {
         return Optional.ofNullable(createdObjects.getOrDefault(id, knownObjects.get(id)));
     }
 
-    /** Passes plain IDs, because the store's caches would keep a JGit subclass and all that it refers to. */
     Map<ObjectId, GitObject> findObjects(List<ObjectId> ids) {
         RequestCancellation.checkCancelled();
         Map<ObjectId, GitObject> found = new HashMap<>();
         for (Repository repository : repositories) {
-            found.putAll(repository.findObjects(ids.stream()
-                    .filter(id -> !found.containsKey(id))
-                    .map(ObjectId::copy)
-                    .distinct()
-                    .toList()));
+            found.putAll(repository.findObjects(
+                    ids.stream().filter(id -> !found.containsKey(id)).distinct().toList()));
         }
         return found;
     }
@@ -99,7 +81,17 @@ final class StoreObjectReader extends ObjectReader {
     /** Reads content that the caller needs only briefly. */
     byte[] readContent(GitObject object) {
         reserveWorkingMemory(2 * object.getSize());
-        return new Loader(object).getCachedBytes();
+        return readBytes(object);
+    }
+
+    /** Reads content that the caller keeps until the request ends. Its decoded text takes twice as much again. */
+    byte[] readRetainedContent(ObjectId id, int expectedType) {
+        GitObject object = getObject(id);
+        if (object.getType() != expectedType) {
+            throw new IllegalStateException("object " + id.name() + " is not a " + Constants.typeString(expectedType));
+        }
+        RequestMemory.reserveMemory(3 * object.getSize());
+        return readBytes(object);
     }
 
     /** Reserves memory for one step of the request. Later steps use it again, so only the largest one counts. */
@@ -120,7 +112,7 @@ final class StoreObjectReader extends ObjectReader {
     /** Makes a new object readable within this request. Nothing is stored. */
     ObjectId createObject(int type, byte[] content) {
         RequestMemory.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
-        ObjectId id = new ObjectInserter.Formatter().idFor(type, content);
+        ObjectId id = ObjectFormat.SHA_1.computeId(type, content);
         createdObjects.put(id, new CreatedObject(type, ByteString.copyFrom(content)));
         return id;
     }
@@ -129,86 +121,17 @@ final class StoreObjectReader extends ObjectReader {
     InputStream createPack() throws IOException {
         RequestMemory.reserveMemory(
                 createdObjects.values().stream().mapToLong(GitObject::getSize).sum());
-        PackConfig config = new PackConfig();
-        config.setDeltaCompress(false);
-        try (PackWriter writer = new PackWriter(config, this);
-                RevWalk walk = new RevWalk(this);
-                ByteString.Output pack = ByteString.newOutput()) {
-            writer.preparePack(createdObjects.entrySet().stream()
-                    .map(object ->
-                            walk.lookupAny(object.getKey(), object.getValue().getType()))
-                    .iterator());
-            writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, pack);
+        try (ByteString.Output pack = ByteString.newOutput()) {
+            WholeObjectPack.write(ObjectFormat.SHA_1, createdObjects.values(), pack);
             return pack.toByteString().newInput();
         }
     }
 
-    @Override
-    public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
-        GitObject object = findObject(id.copy()).orElseThrow(() -> new MissingObjectException(id.copy(), "object"));
-        if (typeHint != OBJ_ANY && typeHint != object.getType()) {
-            throw new IncorrectObjectTypeException(id.copy(), typeHint);
-        }
-        if (object.getType() != OBJ_BLOB) {
-            // JGit keeps the bytes until the request ends, and their decoded text takes twice as much.
-            RequestMemory.reserveMemory(3 * object.getSize());
-        }
-        return new Loader(object);
-    }
-
-    @Override
-    public ObjectReader newReader() {
-        return new StoreObjectReader(repositories);
-    }
-
-    @Override
-    public Collection<ObjectId> resolve(AbbreviatedObjectId id) {
-        return id.isComplete() ? List.of(id.toObjectId()) : List.of();
-    }
-
-    @Override
-    public Set<ObjectId> getShallowCommits() {
-        return Set.of();
-    }
-
-    @Override
-    public void close() {}
-
-    private static final class Loader extends ObjectLoader {
-        private final GitObject object;
-
-        Loader(GitObject object) {
-            this.object = object;
-        }
-
-        @Override
-        public int getType() {
-            return object.getType();
-        }
-
-        @Override
-        public long getSize() {
-            return object.getSize();
-        }
-
-        @Override
-        public boolean isLarge() {
-            return false;
-        }
-
-        @Override
-        public byte[] getCachedBytes() {
-
-            try (InputStream content = object.openStream()) {
-                return content.readAllBytes();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-
-        @Override
-        public ObjectStream openStream() {
-            return new ObjectStream.Filter(getType(), getSize(), object.openStream());
+    private static byte[] readBytes(GitObject object) {
+        try (InputStream content = object.openStream()) {
+            return content.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

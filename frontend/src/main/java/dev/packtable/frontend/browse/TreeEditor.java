@@ -4,14 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.TreeEntry;
+import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.TreeFormatter;
 
 /** Creates the trees that result from setting and deleting files. Serves one call. Not thread-safe. */
 final class TreeEditor {
@@ -62,15 +61,16 @@ final class TreeEditor {
             reader.reserveWorkingMemory((long) TreeReader.PATH_OVERHEAD_BYTES * entries.size());
         });
         entries.values().removeIf(TreeEntry::isAbsent);
-        TreeFormatter formatter = new TreeFormatter();
+        ByteArrayOutputStream tree = new ByteArrayOutputStream();
         entries.forEach((name, entry) -> {
             if (entries.containsKey(name + "/")) {
                 collisionHandler.accept(TreePaths.joinPath(path, name));
             } else {
-                formatter.append(
-                        name.replace("/", "").getBytes(ISO_8859_1), FileMode.fromBits(entry.mode()), entry.id());
+                tree.writeBytes((Integer.toOctalString(entry.mode()) + ' ' + name.replace("/", "") + '\0')
+                        .getBytes(ISO_8859_1));
+                tree.writeBytes(entry.id().toByteArray());
             }
         });
-        return formatter.toByteArray();
+        return tree.toByteArray();
     }
 }

@@ -5,6 +5,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeEntry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,8 +20,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.merge.MergeChunk;
 import org.eclipse.jgit.merge.MergeResult;
 
@@ -138,7 +138,9 @@ final class TreeMerger {
                 path -> otherPaths.contains(path)
                         || TreePaths.streamAncestors(path).anyMatch(removedDirectories::contains));
         renames.pairFiles(changes.stream()
-                .filter(change -> change.streamEntries().map(TreeEntry::id).noneMatch(Constants.EMPTY_BLOB_ID::equals))
+                .filter(change -> change.streamEntries()
+                        .map(TreeEntry::id)
+                        .noneMatch(ObjectFormat.SHA_1.getEmptyBlobId()::equals))
                 .toList());
         List<PathChange> pairedChanges = renames.applyRenames(changes);
         pathConflicts.addAll(renames.listAmbiguousPaths());

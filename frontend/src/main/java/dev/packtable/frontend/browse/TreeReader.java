@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -182,7 +183,7 @@ final class TreeReader {
     }
 
     private static TreeEntry getEntry(CanonicalTreeParser parser) {
-        return new TreeEntry(parser.getEntryRawMode(), parser.getEntryObjectId());
+        return new TreeEntry(parser.getEntryRawMode(), ObjectFormat.SHA_1.readId(parser.idBuffer(), parser.idOffset()));
     }
 
     /** {@code needsExpansion} holds for a directory whose children are not in the queue yet. */

@@ -6,6 +6,7 @@ import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Collects the arguments of a fetch, which both protocol versions spell alike. Not thread-safe. */
 final class FetchArguments {

@@ -9,6 +9,7 @@ import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RequestMemory;
@@ -16,7 +17,6 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */

@@ -5,13 +5,13 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
 import java.io.OutputStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Admits, plans and streams one pack. The client gets keep-alives until the pack starts. */

@@ -1,11 +1,12 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Parses the values in protocol lines, and makes text safe to put in one. */
 final class ProtocolLines {
@@ -28,7 +29,7 @@ final class ProtocolLines {
     }
 
     static ObjectId parseObjectId(String text) {
-        if (!ObjectId.isId(text)) {
+        if (!ObjectFormat.SHA_1.isId(text)) {
             throw createSyntaxError("invalid object ID", text);
         }
         return ObjectId.fromString(text);

@@ -3,6 +3,7 @@ package dev.packtable.frontend.protocol;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.frontend.access.VisibleRefs;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
 import java.io.ByteArrayOutputStream;
@@ -13,7 +14,6 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one ref listing as pkt-lines, in bounded memory. Not thread-safe. */

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.store.FetchRequest;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** One fetch in protocol v0, or one round of it on a stateless transport. See gitprotocol-pack(5). */
 final class UploadPackV0 {

@@ -1,13 +1,13 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.store.FetchRequest;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** One command of protocol v2. See gitprotocol-v2(5). */
 final class UploadPackV2 {

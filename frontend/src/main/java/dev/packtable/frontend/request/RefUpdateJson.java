@@ -2,8 +2,9 @@ package dev.packtable.frontend.request;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefCommand;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RefCommand} in JSON. The zero ID means "absent". */
@@ -32,8 +33,7 @@ public record RefUpdateJson(
     }
 
     public static ObjectId parseId(@Nullable String text, String fieldName) {
-        // ObjectId.isId checks only the low byte of each character.
-        if (text == null || !ObjectId.isId(Latin1Strings.fromText(text))) {
+        if (text == null || !ObjectFormat.SHA_1.isId(text)) {
             throw new InvalidRequestException(fieldName + " must be 40 hexadecimal digits, all zero for an absent ref");
         }
         return ObjectId.fromString(text);

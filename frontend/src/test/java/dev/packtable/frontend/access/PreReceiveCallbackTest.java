@@ -2,6 +2,7 @@ package dev.packtable.frontend.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
 final class PreReceiveCallbackTest {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.MemoryUse;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestContext;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
 final class StoreObjectReaderTest {
@@ -16,7 +16,7 @@ final class StoreObjectReaderTest {
     void batchReservesMemoryThatTheNextOneReuses() {
         MemoryPool memory = new MemoryPool(MemoryLayout.forHeap(512 << 20), _ -> {});
         List<ObjectId> ids = IntStream.rangeClosed(1, 20_000)
-                .mapToObj(index -> new ObjectId(index, index, 0, 0, 0))
+                .mapToObj(index -> ObjectId.fromString("%08x%08x%024x".formatted(index, index, 0)))
                 .toList();
         StoreObjectReader reader = new StoreObjectReader(List.of());
 

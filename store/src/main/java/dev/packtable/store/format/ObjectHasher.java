@@ -2,12 +2,12 @@ package dev.packtable.store.format;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.support.Codecs;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Computes object IDs. Thread-safe. */
 @FunctionalInterface

@@ -1,8 +1,9 @@
 package dev.packtable.store.format;
 
+import dev.packtable.store.ObjectId;
+import dev.packtable.store.TreeCursor;
 import java.util.ArrayList;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Iterates over the entries of a tree that no parent has with the same mode, name and ID. Not thread-safe. It reads each tree once, and

@@ -2,13 +2,13 @@ package dev.packtable.store.fsck;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.packtable.store.ObjectFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the headers of one commit or tag. */
@@ -54,9 +54,9 @@ public final class HeaderRules {
         }
         String tree = readHeader("tree ");
         require(tree != null, Defect.MISSING_TREE);
-        require(tree == null || ObjectId.isId(tree), Defect.BAD_TREE_SHA1);
+        require(tree == null || ObjectFormat.SHA_1.isId(tree), Defect.BAD_TREE_SHA1);
         for (String parent = readHeader("parent "); parent != null; parent = readHeader("parent ")) {
-            require(ObjectId.isId(parent), Defect.BAD_PARENT_SHA1);
+            require(ObjectFormat.SHA_1.isId(parent), Defect.BAD_PARENT_SHA1);
         }
         require(offset < text.length(), Defect.TRUNCATED_OBJECT);
         require(checkIdentity("author "), Defect.MISSING_AUTHOR);
@@ -70,7 +70,7 @@ public final class HeaderRules {
         checkTermination();
         String target = readHeader("object ");
         require(target != null, Defect.MISSING_OBJECT);
-        require(target == null || ObjectId.isId(target), Defect.BAD_OBJECT_SHA1);
+        require(target == null || ObjectFormat.SHA_1.isId(target), Defect.BAD_OBJECT_SHA1);
         String type = readHeader("type ");
         require(type != null, Defect.MISSING_TYPE_ENTRY);
         require(type == null || TYPE_NAMES.contains(type), Defect.BAD_TYPE);

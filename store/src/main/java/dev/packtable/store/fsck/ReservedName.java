@@ -3,7 +3,7 @@ package dev.packtable.store.fsck;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.packtable.store.format.TreeCursor;
+import dev.packtable.store.TreeCursor;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;

@@ -6,13 +6,13 @@ import static org.eclipse.jgit.lib.FileMode.TYPE_FILE;
 import static org.eclipse.jgit.lib.FileMode.TYPE_MASK;
 import static org.eclipse.jgit.lib.FileMode.TYPE_TREE;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.support.Search;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.Paths;
 
 /** Checks the syntax and order of trees. Not thread-safe. Allocates nothing per entry of a sorted tree. */

@@ -1,6 +1,7 @@
 package dev.packtable.store.graph;
 
-import dev.packtable.store.format.TreeCursor;
+import dev.packtable.store.ObjectId;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.support.ScratchSpace;
@@ -13,7 +14,6 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 

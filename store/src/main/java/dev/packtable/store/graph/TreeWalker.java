@@ -3,10 +3,11 @@ package dev.packtable.store.graph;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.TreeEntry;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

@@ -1,7 +1,9 @@
 package dev.packtable.store.history;
 
+import dev.packtable.store.AbbreviatedObjectId;
 import dev.packtable.store.DatedRef;
 import dev.packtable.store.History;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
@@ -28,9 +30,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.AbbreviatedObjectId;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -150,7 +150,7 @@ public final class GraphHistory implements History {
         Map<ObjectId, NumberedObject> found = loader.findNumbersByPrefix(prefix, isIncluded);
         members.stream()
                 .distinct()
-                .forEach(member -> found.putAll(member.getRemovedObjects().findMatching(id -> id.startsWith(prefix))));
+                .forEach(member -> found.putAll(member.getRemovedObjects().findMatching(prefix::isPrefixOf)));
         return found.entrySet().stream()
                 .filter(match -> isIncluded.test(match.getValue().number()))
                 .collect(Collectors.toMap(

@@ -3,9 +3,10 @@ package dev.packtable.store.history;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestMemory;
-import dev.packtable.store.format.TreeCursor;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
@@ -18,7 +19,6 @@ import dev.packtable.store.support.ScratchSpace;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the commits and trees that one query may see, by number. Not thread-safe. */
@@ -60,7 +60,7 @@ final class HistoryReader {
     }
 
     private int findCommitNumber(ObjectId id) {
-        NumberedObject commit = findObjects(List.of(id.copy())).get(id);
+        NumberedObject commit = findObjects(List.of(id)).get(id);
         if (commit == null || commit.type() != OBJ_COMMIT) {
             throw new InvalidRequestException("commit " + id.name() + " not found");
         }

@@ -4,11 +4,11 @@ import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.table.CellKey;
 import java.nio.ByteBuffer;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** A writer's claim that an object has a number. It counts only if the pool's manifest holds that number. */
 public record IndexCell(WriteId writeId, NumberedObject object) {

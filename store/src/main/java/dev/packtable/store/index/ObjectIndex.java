@@ -1,6 +1,8 @@
 package dev.packtable.store.index;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.AbbreviatedObjectId;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.runtime.Parallel;
@@ -26,8 +28,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
-import org.eclipse.jgit.lib.AbbreviatedObjectId;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Batched and cached access to the object-index table. Thread-safe. Absence is never cached. */
@@ -105,14 +105,15 @@ public final class ObjectIndex {
 
     /** Like {@link #find}, for all IDs that start with {@code prefix}. */
     public Map<ObjectId, NumberedObject> findByPrefix(PoolId pool, AbbreviatedObjectId prefix, IntPredicate isValid) {
-        ByteString wholeBytes = ByteString.fromHex(prefix.name().substring(0, prefix.length() / 2 * 2));
+        ByteString wholeBytes =
+                ByteString.fromHex(prefix.name().substring(0, prefix.name().length() / 2 * 2));
         Map<ObjectId, NumberedObject> found = new HashMap<>();
         KeyScan.readPages(table, KeyRange.ofPrefix(pool.toBytes().concat(wholeBytes)))
                 .flatMap(List::stream)
                 .forEach(key -> {
                     ObjectId id = Codecs.decodeId(key.row().substring(Long.BYTES));
                     NumberedObject object = IndexCell.parse(pool, key).object();
-                    if (id.startsWith(prefix) && isValid.test(object.number())) {
+                    if (prefix.isPrefixOf(id) && isValid.test(object.number())) {
                         found.put(id, object);
                         addToCache(pool, id, object);
                     }

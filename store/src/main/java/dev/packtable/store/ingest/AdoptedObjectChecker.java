@@ -6,9 +6,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.Limits;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.fsck.Defect;
 import dev.packtable.store.fsck.HeaderRules;
 import dev.packtable.store.fsck.TreeRules;

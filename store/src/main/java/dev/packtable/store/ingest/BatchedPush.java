@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.EncodedEntries;
 import dev.packtable.store.layout.SegmentBuilder;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * A push that has done all its computing and reading, and waits for a {@link PushBatch}. Its thread must keep the pack open until

@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.MemoryBudget.Item;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** The deltas of a pack, by base, as linked lists. One thread adds; then any thread may take. */
 final class DeltaChildren {

@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.Limits;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Computes the type and ID of every entry of a scanned pack, in parallel, and applies the fsck rules. */
 final class DeltaResolver {

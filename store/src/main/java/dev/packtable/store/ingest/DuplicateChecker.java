@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import static dev.packtable.store.format.DeltaSource.NO_BASE;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.ContentReader;
@@ -28,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Compares pushed objects with the pool's copies of the same IDs, in parallel and in bounded memory. */

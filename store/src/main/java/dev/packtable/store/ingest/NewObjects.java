@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.layout.SegmentContent;
@@ -8,7 +9,6 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.runtime.Threshold;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The new objects of a push with their numbers. They may not be stored yet. */

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.graph.GraphBuilder;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.EntryEncoding;
@@ -27,7 +28,6 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects that the accepted tips of a push reach, and computes their graph data. Not thread-safe. */

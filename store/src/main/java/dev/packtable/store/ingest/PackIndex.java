@@ -1,5 +1,7 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.SpooledPack;
@@ -12,8 +14,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Finds the entries of a resolved pack by object ID. Thread-safe. It holds entry indexes only, in scratch space. */
 final class PackIndex {
@@ -54,7 +54,7 @@ final class PackIndex {
 
     /** Adds the empty tree, or returns false if the pack has it. No other call may overlap this one. */
     boolean tryAddEmptyTree() {
-        if (findEntry(Constants.EMPTY_TREE_ID) != NOT_FOUND) {
+        if (findEntry(ObjectFormat.SHA_1.getEmptyTreeId()) != NOT_FOUND) {
             return false;
         }
         int entry = pack.getEntryCount();

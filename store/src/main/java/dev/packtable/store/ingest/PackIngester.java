@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.index.NumberedObject;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Reads a client's pack into a spool, and resolves, hashes and checks its objects. Stores nothing. */
 record PackIngester(

@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.format.DeltaSource;
@@ -19,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.zip.DataFormatException;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Reads one pack from a client into a spool, and finds its entries. Not thread-safe. Resolves no delta.

@@ -2,9 +2,10 @@ package dev.packtable.store.ingest;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectId;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.ObjectHasher;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.runtime.Threshold;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -14,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.fsck.Defect;
 import dev.packtable.store.refs.RepositoryState;
 import java.util.ArrayList;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Decides what the defects of pushed objects mean for one push. Thread-safe. A defect of an object that the repository

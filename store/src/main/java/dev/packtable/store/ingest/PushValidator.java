@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
@@ -14,7 +15,6 @@ import dev.packtable.store.refs.RepositoryState;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */

@@ -6,10 +6,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.RawParseUtils;
 
 /** A new commit or tag, or a tree that a ref names, with its references as handles. */
@@ -54,7 +55,7 @@ final class PushedNode {
 
     /** Parses a commit that has passed the fsck rules. */
     static PushedNode parseCommit(int entry, byte[] commit, ObjectReferences references) {
-        int tree = references.getHandle(ObjectId.fromString(commit, "tree ".length()), OBJ_TREE);
+        int tree = references.getHandle(ObjectFormat.SHA_1.parseId(commit, "tree ".length()), OBJ_TREE);
         int[] parents = listParentIds(commit)
                 .mapToInt(id -> references.getHandle(id, OBJ_COMMIT))
                 .toArray();
@@ -72,7 +73,7 @@ final class PushedNode {
                         FIRST_PARENT_OFFSET,
                         offset -> RawParseUtils.match(commit, offset, PARENT_PREFIX) >= 0,
                         offset -> offset + PARENT_LINE_BYTES)
-                .mapToObj(offset -> ObjectId.fromString(commit, offset + PARENT_PREFIX.length));
+                .mapToObj(offset -> ObjectFormat.SHA_1.parseId(commit, offset + PARENT_PREFIX.length));
     }
 
     /** Parses a tag that has passed the fsck rules. */
@@ -84,7 +85,7 @@ final class PushedNode {
                                 >= 0)
                 .findFirst()
                 .orElseThrow();
-        int target = references.getHandle(ObjectId.fromString(tag, "object ".length()), targetType);
+        int target = references.getHandle(ObjectFormat.SHA_1.parseId(tag, "object ".length()), targetType);
         boolean hasNode = targetType == OBJ_COMMIT || targetType == OBJ_TAG;
         return new PushedNode(entry, OBJ_TAG, target, hasNode ? new int[] {target} : NO_HANDLES, 0);
     }

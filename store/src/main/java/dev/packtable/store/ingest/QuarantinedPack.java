@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
@@ -28,7 +29,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.io.ByteBufferInputStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;

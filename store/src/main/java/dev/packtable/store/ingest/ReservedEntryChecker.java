@@ -2,8 +2,8 @@ package dev.packtable.store.ingest;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.fsck.Defect;
 import dev.packtable.store.fsck.ReservedName;
 import java.nio.ByteBuffer;

@@ -2,6 +2,7 @@ package dev.packtable.store.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the delta bases that a thin pack takes from its repository valid from one snapshot to the next. Not thread-safe. */

@@ -4,12 +4,13 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PushTooLargeException;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.TreeChanges;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.fsck.Defect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -23,7 +24,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
 final class TreeDiffer {

@@ -1,9 +1,9 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefCommand;
 import java.util.List;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The commands of a push that passed every check in {@code snapshot}, and their history.

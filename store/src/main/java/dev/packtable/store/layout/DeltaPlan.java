@@ -1,5 +1,6 @@
 package dev.packtable.store.layout;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
@@ -12,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

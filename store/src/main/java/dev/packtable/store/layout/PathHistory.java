@@ -2,10 +2,11 @@ package dev.packtable.store.layout;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.packtable.store.ObjectId;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.TreeChanges;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.ObjectLoader;
@@ -33,7 +34,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

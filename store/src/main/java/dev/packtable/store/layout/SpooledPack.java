@@ -3,6 +3,8 @@ package dev.packtable.store.layout;
 import static dev.packtable.store.format.DeltaSource.NO_BASE;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
@@ -16,6 +18,7 @@ import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.HexFormat;
@@ -25,7 +28,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -37,7 +39,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     private static final int CONTENT_BATCH_SIZE = 1024;
-    private static final int INTS_PER_ID = OBJECT_ID_LENGTH / Integer.BYTES;
+
     private static final IntBuffer NO_INTS = IntBuffer.allocate(0);
     private static final long MAX_LARGE_CONTENT_BYTES = 1 << 30;
     private static final byte[] DEFLATED_EMPTY_CONTENT = HexFormat.of().parseHex("789c030000000001");
@@ -62,7 +64,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private IntBuffer objectSizes = NO_INTS;
     private IntBuffer baseKeys = NO_INTS;
     private ByteBuffer types = ByteBuffer.allocate(0);
-    private IntBuffer ids = NO_INTS;
+    private ByteBuffer ids = ByteBuffer.allocate(0);
 
     /** Reserves no memory until {@link #allocateEntries} is called. */
     public SpooledPack(StoreServices services, ObjectLoader loader, MemoryBudget memory, long maxEntryCount) {
@@ -128,7 +130,8 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         objectSizes = scratch.allocateInts(capacity);
         baseKeys = scratch.allocateInts(capacity);
         types = scratch.allocateBytes(capacity);
-        ids = scratch.allocateInts(capacity * INTS_PER_ID);
+        ids = scratch.allocateBytes(Math.multiplyExact(capacity, OBJECT_ID_LENGTH))
+                .order(ByteOrder.BIG_ENDIAN);
     }
 
     /** Appends an entry, and returns its index. */
@@ -144,7 +147,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         addedEmptyTreeEntry = addEntry();
         setBaseKey(addedEmptyTreeEntry, NO_BASE);
         setType(addedEmptyTreeEntry, Constants.OBJ_TREE);
-        setId(addedEmptyTreeEntry, Constants.EMPTY_TREE_ID);
+        setId(addedEmptyTreeEntry, ObjectFormat.SHA_1.getEmptyTreeId());
     }
 
     /** Reserves memory for the attributes of the delta bases {@code numbers} of {@code loader}, and returns them by number. */
@@ -182,14 +185,14 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public ObjectId getId(int entry) {
-        int start = entry * INTS_PER_ID;
-        return new ObjectId(
-                ids.get(start), ids.get(start + 1), ids.get(start + 2), ids.get(start + 3), ids.get(start + 4));
+        byte[] id = new byte[OBJECT_ID_LENGTH];
+        ids.get(entry * OBJECT_ID_LENGTH, id);
+        return ObjectId.fromRaw(id);
     }
 
     /** Returns the first 4 bytes of the ID. */
     public int getIdPrefix(int entry) {
-        return ids.get(entry * INTS_PER_ID);
+        return ids.getInt(entry * OBJECT_ID_LENGTH);
     }
 
     public boolean hasId(int entry, ObjectId id) {
@@ -197,9 +200,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public void setId(int entry, ObjectId id) {
-        int[] words = new int[INTS_PER_ID];
-        id.copyRawTo(words, 0);
-        ids.put(entry * INTS_PER_ID, words);
+        ids.put(entry * OBJECT_ID_LENGTH, id.toByteArray());
     }
 
     public void verifyId(int entry, ByteBuffer content) {

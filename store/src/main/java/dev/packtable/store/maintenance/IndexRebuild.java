@@ -2,6 +2,7 @@ package dev.packtable.store.maintenance;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.ObjectHasher;
@@ -22,7 +23,6 @@ import dev.packtable.table.MetadataTable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

@@ -8,6 +8,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.ShallowUpdate;
@@ -24,7 +25,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Plans one fetch response. Not thread-safe. Only shallow requests and {@code tree:N} filters walk trees. */

@@ -2,6 +2,7 @@ package dev.packtable.store.pack;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
@@ -13,7 +14,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Decides when a client has sent enough haves. */

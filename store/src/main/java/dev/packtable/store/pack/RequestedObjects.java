@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.HeaderExtent;
@@ -12,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The objects that a request names and the repository reaches. Any other ID is unknown. Immutable. */

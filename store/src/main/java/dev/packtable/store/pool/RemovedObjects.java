@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.segment.ObjectInfo;
 import java.util.Collection;
@@ -8,7 +9,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

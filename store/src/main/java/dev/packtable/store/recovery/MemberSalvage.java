@@ -4,6 +4,7 @@ import static dev.packtable.store.maintenance.LostData.isLost;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
@@ -37,7 +38,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** One attempt to make every ref of a repository, and its ref log, readable in full. Not thread-safe. */

@@ -4,6 +4,7 @@ import static dev.packtable.store.maintenance.LostData.tryRead;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.maintenance.PoolMembers;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The ref updates of a pool's present and former members, from the event feed and the ref logs. The feed still has those of a

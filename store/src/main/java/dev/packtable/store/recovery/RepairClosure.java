@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
@@ -17,7 +19,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -69,6 +70,6 @@ public final class RepairClosure {
     /** Returns the tree of a commit, or the target of a tag. */
     private static ObjectId readRootId(ObjectLoader loader, GraphNode node) {
         byte[] content = ScratchSpace.toArray(loader.readContent(node.getNumber()));
-        return ObjectId.fromString(content, (node.getType() == OBJ_COMMIT ? "tree " : "object ").length());
+        return ObjectFormat.SHA_1.parseId(content, (node.getType() == OBJ_COMMIT ? "tree " : "object ").length());
     }
 }

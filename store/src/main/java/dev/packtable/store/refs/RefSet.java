@@ -4,6 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefSnapshot;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 

@@ -3,6 +3,7 @@ package dev.packtable.store.refs;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.ObjectLoader;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The last check before refs are published: each object number in them must resolve to the ID beside it. */

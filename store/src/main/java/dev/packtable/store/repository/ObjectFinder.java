@@ -3,6 +3,7 @@ package dev.packtable.store.repository;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

@@ -6,6 +6,7 @@ import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
@@ -40,7 +41,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 

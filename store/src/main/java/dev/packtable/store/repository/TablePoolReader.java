@@ -1,5 +1,6 @@
 package dev.packtable.store.repository;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.Repository;
@@ -18,7 +19,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** The {@link PoolReader} of one pool. */
 record TablePoolReader(

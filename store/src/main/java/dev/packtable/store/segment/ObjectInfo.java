@@ -2,11 +2,12 @@ package dev.packtable.store.segment;
 
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * One row of a chunk's local index. A full clone needs none of this, so it is stored apart from the data.
@@ -22,7 +23,7 @@ public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int gr
     public static ObjectInfo parse(byte[] localIndex, int entry) {
         ByteBuffer input = ByteBuffer.wrap(localIndex).position(entry * BYTES + OBJECT_ID_LENGTH);
         return new ObjectInfo(
-                ObjectId.fromRaw(localIndex, entry * BYTES),
+                ObjectFormat.SHA_1.readId(localIndex, entry * BYTES),
                 input.getInt(),
                 input.getInt(),
                 input.getInt(),

@@ -1,19 +1,17 @@
 package dev.packtable.store.support;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.ObjectId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.AnyObjectId;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Conversions between values and the bytes of stored records. */
@@ -57,10 +55,8 @@ public final class Codecs {
         return bitmap;
     }
 
-    public static ByteString encodeId(AnyObjectId id) {
-        byte[] bytes = new byte[OBJECT_ID_LENGTH];
-        id.copyRawTo(bytes, 0);
-        return UnsafeByteOperations.unsafeWrap(bytes);
+    public static ByteString encodeId(ObjectId id) {
+        return UnsafeByteOperations.unsafeWrap(id.toByteArray());
     }
 
     public static ObjectId decodeId(ByteString bytes) {

@@ -2,10 +2,10 @@ package dev.packtable.store.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.ObjectId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
 class EntryHeaderTest {

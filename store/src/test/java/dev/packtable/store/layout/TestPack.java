@@ -4,6 +4,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.format.EntryHeader;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Builds a pack entry by entry, with the encodings that a test chooses. */
 public final class TestPack {

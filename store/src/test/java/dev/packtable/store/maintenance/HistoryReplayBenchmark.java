@@ -1,5 +1,7 @@
 package dev.packtable.store.maintenance;
 
+import static dev.packtable.store.JgitIds.fromJgit;
+import static dev.packtable.store.JgitIds.toJgit;
 import static dev.packtable.store.MaintenanceTask.VERIFY;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
@@ -7,6 +9,7 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RoundTripCounter;
 import dev.packtable.store.StoreFixture;
@@ -20,7 +23,6 @@ import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.NullProgressMonitor;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
@@ -55,7 +57,7 @@ class HistoryReplayBenchmark {
         List<Integer> roundTripCounts = new ArrayList<>();
         try (var source = FileRepositoryBuilder.create(new File(GIT_DIRECTORY));
                 RevWalk walk = new RevWalk(source)) {
-            List<ObjectId> commits = listFirstParents(walk, source.resolve("HEAD"));
+            List<ObjectId> commits = listFirstParents(walk, fromJgit(source.resolve("HEAD")));
             for (int i = 0; i < commits.size(); i++) {
                 ObjectId tip = commits.get(i);
                 Set<ObjectId> haves = i == 0 ? Set.of() : Set.of(commits.get(i - 1));
@@ -106,11 +108,11 @@ class HistoryReplayBenchmark {
     }
 
     private static List<ObjectId> listFirstParents(RevWalk walk, ObjectId tip) throws IOException {
-        RevCommit commit = walk.parseCommit(tip);
-        List<ObjectId> commits = new ArrayList<>(List.of(commit.copy()));
+        RevCommit commit = walk.parseCommit(toJgit(tip));
+        List<ObjectId> commits = new ArrayList<>(List.of(fromJgit(commit)));
         while (commits.size() <= COMMIT_COUNT && commit.getParentCount() > 0) {
             commit = walk.parseCommit(commit.getParent(0));
-            commits.add(commit.copy());
+            commits.add(fromJgit(commit));
         }
         return commits.reversed();
     }
@@ -120,7 +122,7 @@ class HistoryReplayBenchmark {
         try (PackWriter writer =
                 new PackWriter(new PackConfig(), walk.getObjectReader().newReader())) {
             writer.setDeltaBaseAsOffset(true);
-            writer.preparePack(NullProgressMonitor.INSTANCE, Set.of(tip), haves);
+            writer.preparePack(NullProgressMonitor.INSTANCE, Set.of(toJgit(tip)), toJgit(haves));
             ByteArrayOutputStream pack = new ByteArrayOutputStream();
             writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, pack);
             return pack.toByteArray();

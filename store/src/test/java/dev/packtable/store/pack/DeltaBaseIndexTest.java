@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.SimilaritySketch;
 import dev.packtable.store.segment.ObjectInfo;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

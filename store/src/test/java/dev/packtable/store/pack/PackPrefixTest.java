@@ -6,6 +6,7 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.store.chunk.ChunkStore.MAX_CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -8,6 +8,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
@@ -29,7 +30,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -8,6 +8,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
 import dev.packtable.store.StoreFixture;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,8 +112,10 @@ class RefLayerWriterTest {
             int peeledIdOffset = ref.getPeeledIdOffset();
             return scanned.add(new Ref(
                     ref.getName(),
-                    ObjectId.fromRaw(ref.getArray(), ref.getIdOffset()),
-                    peeledIdOffset == RawRef.NO_PEELED_ID ? null : ObjectId.fromRaw(ref.getArray(), peeledIdOffset)));
+                    ObjectFormat.SHA_1.readId(ref.getArray(), ref.getIdOffset()),
+                    peeledIdOffset == RawRef.NO_PEELED_ID
+                            ? null
+                            : ObjectFormat.SHA_1.readId(ref.getArray(), peeledIdOffset)));
         });
         return scanned;
     }

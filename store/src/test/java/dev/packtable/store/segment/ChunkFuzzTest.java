@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
@@ -28,7 +30,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -98,7 +99,14 @@ public final class ChunkFuzzTest {
                 }
                 int base = baseDistance == 0 ? NO_BASE : Math.max(NO_BASE, number - baseDistance);
                 objects.add(new TestObject(
-                        new ObjectInfo(ObjectId.fromRaw(RANDOM_BYTES, number), number, size, base, run, i % 100, type),
+                        new ObjectInfo(
+                                ObjectFormat.SHA_1.readId(RANDOM_BYTES, number),
+                                number,
+                                size,
+                                base,
+                                run,
+                                i % 100,
+                                type),
                         new DeltaSource.Entry(base, new Payload(ByteBuffer.wrap(RANDOM_BYTES, number, size), size))));
             }
         }

@@ -3,10 +3,10 @@ package dev.packtable.store.simulation;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import dev.packtable.store.ObjectId;
 import java.util.Collection;
 import java.util.List;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** A Git object, and all that the model knows of it. There is one instance per ID. */
 final class ModelObject {

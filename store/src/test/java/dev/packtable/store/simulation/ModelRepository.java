@@ -3,6 +3,7 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.simulation.Violation.checkInvariant;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.Repository;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** All that a client can observe of one repository at one instant. */
 record ModelRepository(

@@ -7,6 +7,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,17 +19,13 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectInserter;
-import org.eclipse.jgit.lib.TreeFormatter;
 
 /** Generates the objects of one run. Few paths and file versions exist, so unrelated commits share trees and blobs. */
 final class ObjectGraph {
     private static final List<String> PATHS = List.of("a", "b", "d/a", "d/c", "d/e/a", "d/e/b", "f/a", "f/c");
 
     private final SeededRandom random;
-    private final ObjectInserter.Formatter hasher = new ObjectInserter.Formatter();
+    private final ObjectFormat format = ObjectFormat.SHA_1;
     private final List<ModelObject> objects = new ArrayList<>();
     private final List<ModelObject> commits = new ArrayList<>();
     private final Map<ObjectId, ModelObject> objectsById = new HashMap<>();
@@ -70,7 +69,7 @@ final class ObjectGraph {
     }
 
     ModelObject getObject(int type, byte[] content) {
-        return getObject(hasher.idFor(type, content));
+        return getObject(format.computeId(type, content));
     }
 
     /** A commit's time in seconds is its index. */
@@ -121,9 +120,11 @@ final class ObjectGraph {
             }
         });
         directories.forEach((name, directory) -> entries.put(name, createTree(directory)));
-        TreeFormatter tree = new TreeFormatter(256);
-        entries.forEach((name, entry) ->
-                tree.append(name, entry.type == OBJ_TREE ? FileMode.TREE : FileMode.REGULAR_FILE, entry.id));
+        ByteArrayOutputStream tree = new ByteArrayOutputStream();
+        entries.forEach((name, entry) -> {
+            tree.writeBytes(((entry.type == OBJ_TREE ? "40000 " : "100644 ") + name + '\0').getBytes(UTF_8));
+            tree.writeBytes(entry.id.toByteArray());
+        });
         return addObject(OBJ_TREE, tree.toByteArray(), List.copyOf(entries.values()), List.of());
     }
 
@@ -132,7 +133,7 @@ final class ObjectGraph {
     }
 
     private ModelObject addObject(int type, byte[] content, List<ModelObject> children, List<ModelObject> parents) {
-        return objectsById.computeIfAbsent(hasher.idFor(type, content), id -> {
+        return objectsById.computeIfAbsent(format.computeId(type, content), id -> {
             objects.add(new ModelObject(objects.size(), id, type, content, children, parents));
             return objects.getLast();
         });

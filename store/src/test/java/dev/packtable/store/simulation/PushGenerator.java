@@ -2,12 +2,12 @@ package dev.packtable.store.simulation;
 
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Generates the commands and packs of pushes. Some rely on objects that only another repository has. */
 record PushGenerator(ClientContext context, SeededRandom random, ObjectGraph graph, List<String> refNames) {

@@ -5,6 +5,8 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
@@ -32,8 +34,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** A push, or a call of the ref API, which is a push without a pack. */
@@ -372,7 +372,7 @@ final class PushOperation extends Operation {
         ModelObject tip = graph.getObject(command.newId());
         // As in git, every repository may use the empty tree.
         if (graph.listObjects(tip.closure.subtract(available).subtract(pack.objects())).stream()
-                .anyMatch(object -> !object.id.equals(Constants.EMPTY_TREE_ID))) {
+                .anyMatch(object -> !object.id.equals(ObjectFormat.SHA_1.getEmptyTreeId()))) {
             return Optional.of("P6: the client has neither sent nor may read some objects");
         }
         if (command.name().startsWith(R_HEADS) && !tip.isCommit()) {

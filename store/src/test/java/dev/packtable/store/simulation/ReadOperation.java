@@ -5,6 +5,7 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Reads objects, history, the size or the ref log of a repository. Some of the IDs are of other repositories. */
 final class ReadOperation extends Operation {

@@ -3,6 +3,7 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.StoreFixture.MAIN;
 
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +13,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the operations of one {@link Focus}. Each run scales their weights at random, and omits some. */

@@ -1,11 +1,9 @@
-package dev.packtable.store.format;
+package dev.packtable.store;
 
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
-import dev.packtable.store.TreeEntry;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.Paths;
 
 /** Iterates over the entries of a tree that has passed the fsck rules. Not thread-safe. Allocates nothing per entry. */
@@ -84,7 +82,7 @@ public final class TreeCursor {
     }
 
     public ObjectId getId() {
-        return ObjectId.fromRaw(tree, nameEnd + 1);
+        return ObjectFormat.SHA_1.readId(tree, nameEnd + 1);
     }
 
     /** Appends the entry to {@code output}, with {@code id} in place of its own. */
