@@ -1,6 +1,7 @@
 package dev.packtable.table;
 
 import com.google.protobuf.ByteString;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
@@ -92,6 +93,20 @@ public interface MetadataTable {
      */
     default boolean isOnAllReplicas(ByteString partition, long version) {
         return true;
+    }
+
+    /**
+     * Asks the storage nodes for their time. Needs {@link ClusterVersion#V4}.
+     *
+     * @throws UnavailableException if no majority of them answers by the deadline
+     */
+    default StorageTime readTime() {
+        return StorageTime.ofExact(InstantSource.system().millis());
+    }
+
+    /** Like {@link #readTime}, but extrapolates a recent result if there is one. It must not decide a deletion. */
+    default StorageTime estimateTime() {
+        return readTime();
     }
 
     /** Reads one cell. */

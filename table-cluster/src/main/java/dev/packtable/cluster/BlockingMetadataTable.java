@@ -1,6 +1,7 @@
 package dev.packtable.cluster;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.client.ClusterClock;
 import dev.packtable.cluster.client.MetadataClient;
 import dev.packtable.table.BatchedWrite;
 import dev.packtable.table.Condition;
@@ -8,13 +9,14 @@ import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.StorageTime;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.WriteResult;
 import java.util.List;
 
 /** Runs the operations of a {@link MetadataClient} on the calling thread. */
-record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
+record BlockingMetadataTable(MetadataClient client, ClusterClock clock) implements MetadataTable {
     @Override
     public ReadResult read(ByteString partition, List<RangeQuery> queries) {
         return TableClient.await(scheduler -> client.read(scheduler, partition, queries));
@@ -59,5 +61,15 @@ record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
     @Override
     public int getClusterVersion() {
         return TableClient.await(client::getClusterVersion);
+    }
+
+    @Override
+    public StorageTime readTime() {
+        return TableClient.await(clock::readTime);
+    }
+
+    @Override
+    public StorageTime estimateTime() {
+        return clock.findEstimate().orElseGet(this::readTime);
     }
 }

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -133,6 +134,7 @@ final class NodeInstance implements AutoCloseable {
                 stateThreads,
                 transport,
                 disk,
+                InstantSource.system(),
                 new SecureRandom(),
                 meters,
                 this::reportFailure));

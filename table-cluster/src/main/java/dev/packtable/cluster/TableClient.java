@@ -1,6 +1,7 @@
 package dev.packtable.cluster;
 
 import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.client.ClusterClock;
 import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
@@ -27,6 +28,7 @@ public final class TableClient implements AutoCloseable {
     private final CredentialLoader credentials;
     private final EventLoops loops;
     private final ClusterConnection cluster;
+    private final ClusterClock clock;
     private final MetadataTable metadataTable;
     private final AdminClient admin;
 
@@ -46,7 +48,8 @@ public final class TableClient implements AutoCloseable {
                 config.requestTimeout(),
                 random.nextLong(),
                 meters);
-        metadataTable = new BlockingMetadataTable(new MetadataClient(cluster, random.nextLong()));
+        clock = new ClusterClock(cluster, System::nanoTime);
+        metadataTable = new BlockingMetadataTable(new MetadataClient(cluster, random.nextLong()), clock);
         admin = new AdminClient(cluster);
     }
 
@@ -55,6 +58,7 @@ public final class TableClient implements AutoCloseable {
         TableClient client = new TableClient(config, meters);
         client.cluster.hasMapOrStartFetch();
         client.cluster.startRefreshingMap(client.loops);
+        client.clock.startRefreshing(client.loops);
         return client;
     }
 

@@ -332,6 +332,7 @@ public final class Node {
         Pong.Builder pong = Pong.newBuilder()
                 .setInitialMembersChecksum(peers.getInitialMembersChecksum())
                 .setSupportsHintPaging(true)
+                .setEpochMillis(context.clock().millis())
                 .setSlowness(slownessDetector.getSlowness())
                 .setLatencies(slownessDetector.createLatencyReport())
                 .setReady(lastReport.getReady());

@@ -11,6 +11,7 @@ import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.cluster.storage.Watermark;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import java.util.random.RandomGenerator;
  * @param workers runs tasks that may block on the disk
  * @param readers runs small requests that may block on the disk
  * @param stateThreads runs the state machines of the metadata tablets, which may block on the disk
+ * @param clock the wall clock, which the node only reports
  * @param random used on the scheduler's thread only
  * @param failureListener told when the node cannot continue and must be started again from its disk
  */
@@ -34,6 +36,7 @@ public record NodeContext(
         Executor stateThreads,
         Transport transport,
         Disk disk,
+        InstantSource clock,
         RandomGenerator random,
         MeterRegistry meters,
         Consumer<Throwable> failureListener) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.client.ClusterClock;
 import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
@@ -33,6 +34,7 @@ final class SimulatedClient {
     final ContentClient content;
     final MetadataClient metadata;
     final AdminClient admin;
+    final ClusterClock clock;
     private final Simulation simulation;
 
     SimulatedClient(SimulatedCluster cluster, String id) {
@@ -60,6 +62,7 @@ final class SimulatedClient {
         content = new ContentClient(connection, TABLE_NAME);
         metadata = new MetadataClient(connection, simulation.random.nextLong());
         admin = new AdminClient(connection);
+        clock = new ClusterClock(connection, simulation::getNanoTime);
     }
 
     <T> T await(CompletableFuture<T> operation) {

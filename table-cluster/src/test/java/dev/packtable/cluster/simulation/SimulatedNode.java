@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 
 /** A machine that runs the real {@link Node} on a simulated scheduler, network and disk. */
 final class SimulatedNode {
+    static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
     static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(8);
     static final long REQUEST_BUDGET_BYTES = 4 << 20;
     static final long DISK_BYTES = 1L << 40;
@@ -37,6 +39,7 @@ final class SimulatedNode {
     final SimulatedStore raftStore;
     final SimulatedStore contentStore;
     long freeDiskBytes = DISK_BYTES;
+    long clockOffsetMillis = START_EPOCH_MILLIS;
 
     /** The typical time until a state machine gets a thread and has read the disk. */
     long stateThreadDelayNanos = 50_000;
@@ -102,6 +105,7 @@ final class SimulatedNode {
                         raftStore.getGroupWatermarks(),
                         createUnusedValueFiles(),
                         () -> freeDiskBytes),
+                () -> Instant.ofEpochMilli(clockOffsetMillis).plusNanos(cluster.simulation.getNanoTime()),
                 cluster.simulation.random.split(),
                 cluster.meters,
                 failure -> handleFailure(started, failure)));
