@@ -51,7 +51,7 @@ public record Endpoint(URI url, String token, SocketFactory socketFactory, Durat
         }
     }
 
-    public static TrustManager[] createTrustManagers(Path certificateFile) throws IOException {
+    private static TrustManager[] createTrustManagers(Path certificateFile) throws IOException {
         try (InputStream certificate = Files.newInputStream(certificateFile)) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null);

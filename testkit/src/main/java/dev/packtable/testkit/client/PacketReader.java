@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads pkt-lines into reused buffers. JGit's reader copies side-band data once more than a clone can afford. */
 final class PacketReader {
-    /** The number of most recent results of {@link #readSideBandData} that are valid. */
-    static final int RETAINED_PACKET_COUNT = 48;
-
     private static final int HEADER_BYTES = 4;
     private static final int DATA_BAND = 1;
     private static final int ERROR_BAND = 3;
@@ -26,6 +23,7 @@ final class PacketReader {
     private final InputStream input;
     private final Queue<byte[]> retainedBuffers = new ArrayDeque<>();
     private byte[] buffer = new byte[1024];
+    private int retainedPacketCount;
 
     PacketReader(InputStream input) {
         this.input = input;
@@ -68,6 +66,11 @@ final class PacketReader {
         return lines;
     }
 
+    /** Keeps the last {@code count} results of {@link #readSideBandData} valid. By default, the next call overwrites a result. */
+    void setRetainedPacketCount(int count) {
+        retainedPacketCount = count;
+    }
+
     /** Returns the next side-band data, or null for a flush packet. Skips progress. */
     @Nullable
     ByteBuffer readSideBandData() throws IOException {
@@ -75,7 +78,7 @@ final class PacketReader {
             if (length > 1 && buffer[0] == DATA_BAND) {
                 ByteBuffer data = ByteBuffer.wrap(buffer, 1, length - 1);
                 retainedBuffers.add(buffer);
-                buffer = retainedBuffers.size() > RETAINED_PACKET_COUNT
+                buffer = retainedBuffers.size() > retainedPacketCount
                         ? retainedBuffers.remove()
                         : new byte[HEADER_BYTES];
                 return data;

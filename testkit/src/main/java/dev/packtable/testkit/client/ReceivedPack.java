@@ -15,6 +15,7 @@ public record ReceivedPack(int objectCount, long byteCount, long firstByteNanos)
 
     static ReceivedPack drainPack(PacketReader reader, @Nullable WritableByteChannel copy) throws IOException {
         try (TrailerVerifier verifier = new TrailerVerifier()) {
+            reader.setRetainedPacketCount(verifier.getRetainedPacketCount());
             ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + 1);
             long byteCount = 0;
             long firstByteNanos = 0;

@@ -20,7 +20,7 @@ import org.eclipse.jgit.lib.Constants;
  */
 final class TrailerVerifier implements AutoCloseable {
     private static final int MAX_PENDING_BATCHES = 2;
-    private static final int PACKETS_PER_BATCH = PacketReader.RETAINED_PACKET_COUNT / (MAX_PENDING_BATCHES + 1);
+    private static final int PACKETS_PER_BATCH = 16;
     private static final AtomicInteger OPEN_COUNT = new AtomicInteger();
 
     private final boolean hasIdleCore =
@@ -33,6 +33,11 @@ final class TrailerVerifier implements AutoCloseable {
     private final ExecutorService hashingThread = Executors.newFixedThreadPool(1);
     private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
     private final List<ByteBuffer> batch = new ArrayList<>();
+
+    /** Returns how many of the most recent arguments of {@link #addData} must stay valid. */
+    int getRetainedPacketCount() {
+        return hasIdleCore ? PACKETS_PER_BATCH * (MAX_PENDING_BATCHES + 1) : 0;
+    }
 
     /** Takes the next result of {@link PacketReader#readSideBandData}. */
     void addData(ByteBuffer data) {
