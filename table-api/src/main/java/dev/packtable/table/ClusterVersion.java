@@ -5,9 +5,7 @@ package dev.packtable.table;
  * introduced it is enabled, and reads every format at every version. See docs/upgrade.md.
  */
 public enum ClusterVersion {
-    /** The formats of release 0.2.0. */
-    V2(2),
-    /** The formats of release 0.3.0. */
+    /** The formats of release 0.3.0. The storage nodes raise an older cluster to this version before it serves a request. */
     V3(3),
     /** The formats of release 0.4.0. */
     V4(4);

@@ -12,7 +12,7 @@ public sealed interface Condition {
 
     /**
      * Holds unless an operator has recovered the partition since it had {@code version}. A recovery can undo the write that
-     * would have failed any other condition. Needs {@link ClusterVersion#V3}.
+     * would have failed any other condition.
      */
     record SameGeneration(long version) implements Condition {}
 

@@ -18,7 +18,7 @@ public interface MetadataTable {
     /** When an operator recovers a partition from a replica that may lack writes, its versions skip at least this far. */
     long VERSIONS_PER_GENERATION = 1L << 40;
 
-    /** The skip after a recovery that is not known to be lossless, from cluster version 3. */
+    /** The skip after a recovery that is not known to be lossless. */
     long VERSIONS_PER_LOSSY_RECOVERY = 64 * VERSIONS_PER_GENERATION;
 
     /** Returns whether a lossy recovery before {@code readVersion} may have undone a change or deletion of {@code cell}. */

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 public sealed interface Mutation {
     record Put(ByteString key, ByteString value) implements Mutation {}
 
-    /** Puts a cell into the {@link Outbox} of the partition's tablet. Needs {@link ClusterVersion#V3}. */
+    /** Puts a cell into the {@link Outbox} of the partition's tablet.  */
     record PutInOutbox(ByteString key, ByteString value) implements Mutation {}
 
     /**

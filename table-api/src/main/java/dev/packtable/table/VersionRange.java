@@ -7,7 +7,7 @@ package dev.packtable.table;
 public record VersionRange(int min, int max) {
     /** What this build can read and write. */
     public static final VersionRange SUPPORTED =
-            new VersionRange(ClusterVersion.V2.getNumber(), ClusterVersion.V4.getNumber());
+            new VersionRange(ClusterVersion.V3.getNumber(), ClusterVersion.V4.getNumber());
 
     public boolean contains(int version) {
         return min <= version && version <= max;

@@ -59,7 +59,7 @@ public final class AdminClient {
 
     /** Asks every node directly, so it works without any quorum. */
     public CompletableFuture<ClusterSnapshot> collectNodeReports(Scheduler scheduler) {
-        return cluster.awaitMap(cluster.startDeadline(scheduler))
+        return cluster.awaitMapForAdmin(cluster.startDeadline(scheduler))
                 .thenCompose(_ -> pingAllNodes(scheduler))
                 .thenCompose(snapshot ->
                         snapshot.map().getEpoch() == cluster.getMap().getEpoch()
@@ -85,7 +85,7 @@ public final class AdminClient {
     }
 
     public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId, Set<RemovalRisk> acceptedRisks) {
-        return cluster.awaitMap(cluster.startDeadline(scheduler))
+        return cluster.awaitMapForAdmin(cluster.startDeadline(scheduler))
                 .thenCompose(_ -> requestRemoval(scheduler, nodeId, acceptedRisks))
                 .thenCompose(isRemoved -> isRemoved
                         ? Done.asFuture()
@@ -96,7 +96,7 @@ public final class AdminClient {
     private CompletableFuture<Boolean> requestRemoval(
             Scheduler scheduler, String nodeId, Set<RemovalRisk> acceptedRisks) {
         boolean acceptsDataLoss = acceptedRisks.contains(RemovalRisk.DATA_LOSS);
-        boolean recordsConsent = acceptsDataLoss && cluster.getMap().canRecordAbandonedNodes();
+
         boolean acceptsFewerZones = acceptedRisks.contains(RemovalRisk.FEWER_ZONES);
         Request.Builder request = Request.newBuilder();
         if (cluster.getMap().isEnabled(ClusterVersion.V4)) {
@@ -105,13 +105,8 @@ public final class AdminClient {
             // The request cannot carry the consent yet, so the placement group does not check the zones.
             new ZoneTolerance(cluster.getMap()).checkRemoval(nodeId);
         }
-        return updateMap(scheduler, recordsConsent ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
-                .thenApply(map -> {
-                    if (acceptsDataLoss && !recordsConsent) {
-                        cluster.broadcastAbandonment(nodeId);
-                    }
-                    return requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED;
-                })
+        return updateMap(scheduler, acceptsDataLoss ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
+                .thenApply(map -> requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED)
                 .exceptionallyCompose(failure -> {
                     if (Futures.unwrap(failure) instanceof UnavailableException e) {
                         LOG.warn("retrying the removal of node {}: {}", nodeId, e.getMessage());
@@ -301,7 +296,7 @@ public final class AdminClient {
 
     private CompletableFuture<TabletMap> updateMap(Scheduler scheduler, Request.Builder request) {
         Deadline deadline = cluster.startDeadline(scheduler);
-        return cluster.awaitMap(deadline)
+        return cluster.awaitMapForAdmin(deadline)
                 .thenCompose(_ ->
                         new LeaderCall(cluster, deadline, request.setTabletId(TabletMap.PLACEMENT_GROUP_ID)).start())
                 .thenApply(response -> {

@@ -12,6 +12,7 @@ import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.Pong;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Slowness;
+import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.NodeCaller;
 import dev.packtable.cluster.rpc.Reply;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -141,8 +143,17 @@ public final class ClusterConnection implements NodeCaller {
     }
 
     CompletableFuture<TabletMap> awaitMap(Deadline deadline) {
+        return awaitMap(deadline, ClusterVersions::isSupported);
+    }
+
+    /** Also accepts a cluster that has yet to be migrated, which may need a recovery first. */
+    CompletableFuture<TabletMap> awaitMapForAdmin(Deadline deadline) {
+        return awaitMap(deadline, ClusterVersions::isSupportedOrOlder);
+    }
+
+    private CompletableFuture<TabletMap> awaitMap(Deadline deadline, BiPredicate<MapRecord, Software> versionCheck) {
         if (hasMapOrStartFetch()) {
-            return isVersionSupported()
+            return versionCheck.test(getMap().getRecord(), self.getSoftware())
                     ? CompletableFuture.completedFuture(getMap())
                     : CompletableFuture.failedFuture(new UnavailableException(describeUnsupportedVersion()));
         }
@@ -153,7 +164,9 @@ public final class ClusterConnection implements NodeCaller {
                             ? "too few seeds agree on the cluster: " + seedVote.describeAnswers()
                             : lastPingError));
         }
-        return deadline.getScheduler().sleep(deadline.getRetryDelay()).thenCompose(_ -> awaitMap(deadline));
+        return deadline.getScheduler()
+                .sleep(deadline.getRetryDelay())
+                .thenCompose(_ -> awaitMap(deadline, versionCheck));
     }
 
     /** Asks one node for its map at intervals, so that an idle client learns of new nodes while an old one is left. */
@@ -197,13 +210,6 @@ public final class ClusterConnection implements NodeCaller {
 
     CompletableFuture<Reply> ping(NodeRecord node, boolean includeReport) {
         return sendPing(node, Ping.newBuilder().setIncludeReport(includeReport));
-    }
-
-    /** Tells every reachable node that an operator has accepted the loss of {@code nodeId}. */
-    void broadcastAbandonment(String nodeId) {
-        getMap().getNodes()
-                .forEach(node ->
-                        Futures.onSuccess(sendPing(node, Ping.newBuilder().setAbandonedNodeId(nodeId)), _ -> {}));
     }
 
     /** The address of a seed, or one in the cached map, may have passed to another node. */
@@ -264,7 +270,7 @@ public final class ClusterConnection implements NodeCaller {
         if (map.get() == null ? record.getEpoch() > 0 : getMap().isSupersededBy(record)) {
             map.set(new TabletMap(record));
             if (!isVersionSupported()) {
-                LOG.error("refusing all requests: {}", describeUnsupportedVersion());
+                LOG.error("refusing requests: {}", describeUnsupportedVersion());
             }
         }
     }

@@ -14,7 +14,6 @@ import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellRange;
 import dev.packtable.table.CellVerifier;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RepairReport;
@@ -58,11 +57,7 @@ public final class ContentClient {
     }
 
     public CompletableFuture<Done> writeToReservedSpace(Scheduler scheduler, List<Cell> cells) {
-        return write(
-                scheduler,
-                cells,
-                () -> WriteCells.newBuilder()
-                        .setUseReservedSpace(cluster.getMap().isEnabled(ClusterVersion.V3)));
+        return write(scheduler, cells, () -> WriteCells.newBuilder().setUseReservedSpace(true));
     }
 
     private CompletableFuture<Done> write(

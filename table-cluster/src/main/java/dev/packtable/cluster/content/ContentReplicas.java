@@ -191,7 +191,7 @@ public final class ContentReplicas {
             return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, null));
         }
         long batchId = write.getBatchId();
-        byte[] hint = HintLog.encodeHint(write, view.map().getHintDeletionFence());
+        byte[] hint = HintLog.encodeHint(write, view.map().getDeletionFence());
         return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, hint))
                 .thenApply(done -> {
                     hints.recordAppliedBatch(batchId);

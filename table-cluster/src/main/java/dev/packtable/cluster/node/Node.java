@@ -101,7 +101,7 @@ public final class Node {
                 context::isDiskFull,
                 context::isReservedSpaceFull,
                 context.random());
-        if (!ClusterVersions.isSupported(
+        if (!ClusterVersions.isSupportedOrOlder(
                 content.getMap().getRecord(), context.settings().software())) {
             throw ClusterVersions.createFailure(
                     content.getMap().getRecord(), context.settings().software());
@@ -135,8 +135,7 @@ public final class Node {
         controller = new PlacementController(context, raft, content::getMap, this::installMap);
         CellCopier copier = createCopier(context::isDiskFull);
         catchUp = new CatchUp(copier, peers::isReachable);
-        antiEntropy = new AntiEntropy(
-                createCopier(this::isOutOfSpaceForMissedWrites), peers::isReachable, peers::supportsHintPaging);
+        antiEntropy = new AntiEntropy(createCopier(this::isOutOfSpaceForMissedWrites), peers::isReachable);
         lostValues = new LostValueRepair(copier);
         handoff = new Handoff(copier);
         scrubber = new Scrubber(copier, context.random(), context.meters());
@@ -308,7 +307,7 @@ public final class Node {
 
     private void receiveMap(MapRecord map) {
         if (getNewestMap().getClusterId() == 0
-                && ClusterVersions.isSupported(map, context.settings().software())) {
+                && ClusterVersions.isSupportedOrOlder(map, context.settings().software())) {
             seedVote.selectMap(map).ifPresent(this::installMap);
         } else {
             installMap(map);
@@ -316,7 +315,7 @@ public final class Node {
     }
 
     private void installMap(MapRecord map) {
-        if (!ClusterVersions.isSupported(map, context.settings().software())) {
+        if (!ClusterVersions.isSupportedOrOlder(map, context.settings().software())) {
             context.failureListener()
                     .accept(ClusterVersions.createFailure(
                             map, context.settings().software()));
@@ -343,9 +342,7 @@ public final class Node {
         if (ping.getRequestsLatencySample()) {
             slownessDetector.sampleSoon();
         }
-        if (!ping.getAbandonedNodeId().isEmpty()) {
-            peers.abandonPeer(ping.getAbandonedNodeId());
-        }
+
         if (ping.getIncludeReport()) {
             pong.setReport(createReport());
         }

@@ -17,6 +17,7 @@ import dev.packtable.cluster.raft.RaftNetwork;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.storage.SequencedStore;
 import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.table.ClusterVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,10 +57,7 @@ final class PeerMonitor implements RaftNetwork {
         boolean reachable;
         boolean verified;
         boolean ready;
-        boolean supportsHintPaging;
-
-        /** The consent of an operator that the tablet map cannot record. It ends when the peer answers. */
-        boolean abandoned;
+        boolean hasUnsupportedRelease;
     }
 
     private final NodeContext context;
@@ -98,16 +96,8 @@ final class PeerMonitor implements RaftNetwork {
         return addresses.listUnregisteredAddresses();
     }
 
-    boolean supportsHintPaging(String nodeId) {
-        return getPeer(nodeId).supportsHintPaging;
-    }
-
     boolean isReachable(String nodeId) {
         return getPeer(nodeId).reachable;
-    }
-
-    void abandonPeer(String nodeId) {
-        getPeer(nodeId).abandoned = true;
     }
 
     /** Returns whether an operator has abandoned the node, and it has been unreachable for the dead-node timeout. */
@@ -115,7 +105,7 @@ final class PeerMonitor implements RaftNetwork {
         Peer peer = getPeer(nodeId);
         TabletMap map = mapSupplier.get();
         return map.isRemovalRequested(nodeId)
-                && (peer.abandoned || requireNonNull(map.findNode(nodeId)).getAbandoned())
+                && requireNonNull(map.findNode(nodeId)).getAbandoned()
                 && peer.attempted
                 && !peer.reachable
                 && context.scheduler()
@@ -145,10 +135,19 @@ final class PeerMonitor implements RaftNetwork {
      * second, empty cluster.
      */
     boolean isAdmittedBy(Set<String> peerIds) {
+        if (isOldClusterRunning(peerIds)) {
+            return false;
+        }
         return peerIds.stream().allMatch(this::isVerifiedBy)
                 || (!isBootstrapping()
                         && (peerIds.stream().anyMatch(this::isVerifiedBy) || isSoleSurvivor())
                         && peerIds.stream().allMatch(nodeId -> getPeer(nodeId).attempted));
+    }
+
+    /** An admitted node converts its stores, after which release 0.1.0 or 0.2.0 may not open them. */
+    private boolean isOldClusterRunning(Set<String> peerIds) {
+        return !mapSupplier.get().isEnabled(ClusterVersion.V3)
+                && peerIds.stream().anyMatch(nodeId -> getPeer(nodeId).hasUnsupportedRelease);
     }
 
     /** Such a node may have no peer left that could verify it, and no node can join until it runs. */
@@ -263,11 +262,14 @@ final class PeerMonitor implements RaftNetwork {
         }
         peer.pinging = false;
         peer.reachable = reply.isOk();
-        peer.abandoned &= !reply.isOk();
+        if (reply.isUnsupportedRelease() && !peer.hasUnsupportedRelease) {
+            LOG.error("node {}: {}", nodeId, reply.response().getError());
+        }
+        peer.hasUnsupportedRelease = reply.isUnsupportedRelease();
         Pong pong = reply.response().getPong();
         pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress);
         peer.ready = pong.getReady();
-        peer.supportsHintPaging = pong.getSupportsHintPaging();
+
         if (pong.hasLostSequences()) {
             context.disk()
                     .raftStore()
@@ -282,7 +284,8 @@ final class PeerMonitor implements RaftNetwork {
                             null));
             return;
         }
-        if (!ClusterVersions.isSupported(pong.getMap(), context.settings().software())) {
+        if (!ClusterVersions.isSupportedOrOlder(
+                pong.getMap(), context.settings().software())) {
             // The listener stops this node, which must not be admitted meanwhile.
             replyListener.accept(nodeId, reply);
             return;

@@ -44,6 +44,7 @@ final class PlacementController {
     private final Consumer<MapRecord> mapInstaller;
     private final Map<String, NodeReport> reports = new HashMap<>();
     private final Map<String, Long> unreachableSinceNanos = new HashMap<>();
+    private final VersionMigration migration = new VersionMigration();
     /** The version of a map cell that is no newer than the node's map. */
     private long installedVersion;
 
@@ -66,6 +67,7 @@ final class PlacementController {
     }
 
     void recordPingReply(String nodeId, Reply reply) {
+        migration.recordPingReply(nodeId, reply);
         if (!reply.isOk()) {
             reports.remove(nodeId);
             unreachableSinceNanos.putIfAbsent(nodeId, context.scheduler().getNanoTime());
@@ -83,6 +85,7 @@ final class PlacementController {
             health = null;
             reports.clear();
             unreachableSinceNanos.clear();
+            migration.clear();
             return;
         }
         reports.put(context.getNodeId(), ownReport.get());
@@ -94,8 +97,12 @@ final class PlacementController {
         ClusterReports current = new ClusterReports(reports);
         health = ClusterHealth.compute(mapSupplier.get(), current);
         Futures.onCompletion(
-                updateMap(editor -> PlacementPlanner.plan(
-                        editor, current, deadNodeIds, context.settings().tabletSplitBytes())),
+                updateMap(editor -> {
+                    migration.raiseVersionIfReady(
+                            editor, context.getNodeId(), context.settings().software());
+                    PlacementPlanner.plan(
+                            editor, current, deadNodeIds, context.settings().tabletSplitBytes());
+                }),
                 _ -> {},
                 failure -> {
                     if (!(failure instanceof RpcException)) {

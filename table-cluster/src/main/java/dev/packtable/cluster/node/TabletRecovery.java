@@ -99,11 +99,9 @@ final class TabletRecovery {
         });
     }
 
-    /** The command of release 0.2.0 sends no epoch. */
     private boolean isRepeatedRequest() {
         Tablet tablet = node.getNewestMap().getTablet(tabletId);
-        return request.getTabletEpoch() != 0
-                && tablet.getRecord().getRecoveryEpoch() > request.getTabletEpoch()
+        return tablet.getRecord().getRecoveryEpoch() > request.getTabletEpoch()
                 && tablet.getReplicas().contains(survivorId);
     }
 

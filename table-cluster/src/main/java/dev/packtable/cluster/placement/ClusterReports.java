@@ -7,7 +7,6 @@ import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
-import dev.packtable.table.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,9 +25,7 @@ import java.util.stream.Stream;
 public final class ClusterReports {
     /** Orders replicas by the acknowledged writes that they must hold. Raft logs compare as they do in an election. */
     private static final Comparator<ReplicaReport> COMPLETENESS_ORDER = Comparator.comparing(ClusterReports::isIntact)
-            .thenComparing((first, second) -> first.hasLastLogTerm() && second.hasLastLogTerm()
-                    ? Integer.compare(first.getLastLogTerm(), second.getLastLogTerm())
-                    : 0)
+            .thenComparingInt(ReplicaReport::getLastLogTerm)
             .thenComparingLong(ReplicaReport::getLastLogIndex);
 
     private record Key(String nodeId, long tabletId) {}
@@ -169,7 +166,6 @@ public final class ClusterReports {
                 .filter(ClusterReports::isIntact)
                 .toList();
         return reports.stream().anyMatch(ReplicaReport::getDiverged)
-                        && reports.stream().allMatch(ReplicaReport::hasLastWriteVersion)
                 ? Comparator.comparing(ClusterReports::isIntact)
                         .thenComparingLong(ReplicaReport::getLastWriteVersion)
                         .thenComparing(COMPLETENESS_ORDER)
@@ -198,8 +194,7 @@ public final class ClusterReports {
                         Collectors.mapping(NodeRecord::getZone, Collectors.toList())));
         List<String> intactZones = zonesByIntact.getOrDefault(true, List.of());
         List<String> lostZones = zonesByIntact.getOrDefault(false, List.of());
-        return map.isEnabled(ClusterVersion.V3)
-                && intactZones.size() == 2
+        return intactZones.size() == 2
                 && lostZones.size() == 2
                 && lostZones.getFirst().equals(lostZones.getLast())
                 && !intactZones.contains(lostZones.getFirst())

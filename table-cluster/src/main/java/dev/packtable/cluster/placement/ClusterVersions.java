@@ -31,12 +31,20 @@ public final class ClusterVersions {
         return map.getClusterVersion() == 0 || getSupportedRange(software).contains(map.getClusterVersion());
     }
 
+    /** Returns whether a storage node or an operator's command may take part. Unlike a client of the tables, they migrate an older cluster. */
+    public static boolean isSupportedOrOlder(MapRecord map, Software software) {
+        return map.getClusterVersion() <= software.getMaxClusterVersion();
+    }
+
     public static UnsupportedVersionException createFailure(MapRecord map, Software software) {
         return new UnsupportedVersionException(describeMismatch(map, software));
     }
 
     public static String describeMismatch(MapRecord map, Software software) {
-        return "the cluster version is %d, but release %s supports only %s"
+        String mismatch = "the cluster version is %d, but release %s supports only %s"
                 .formatted(map.getClusterVersion(), software.getRelease(), getSupportedRange(software));
+        return isSupportedOrOlder(map, software)
+                ? mismatch + "; the storage nodes raise it once all of them run this release"
+                : mismatch;
     }
 }

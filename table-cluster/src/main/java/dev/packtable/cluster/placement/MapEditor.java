@@ -193,10 +193,9 @@ public final class MapEditor {
         if (!tablet.getHosts().contains(survivorId)) {
             throw new IllegalArgumentException("node '" + survivorId + "' has no replica of " + tablet);
         }
-        TabletRecord.Builder record = setReplicas(tablet, List.of(survivorId))
-                .setRecoveryEpoch(epoch)
-                .setLossyRecovery(!isLossless && ClusterVersion.V3.isEnabledAt(clusterVersion));
-        if (!tablet.isContent() && ClusterVersion.V3.isEnabledAt(clusterVersion)) {
+        TabletRecord.Builder record =
+                setReplicas(tablet, List.of(survivorId)).setRecoveryEpoch(epoch).setLossyRecovery(!isLossless);
+        if (!tablet.isContent()) {
             record.setSkippedVersionCount(record.getSkippedVersionCount() + MetadataState.getVersionSkip(!isLossless));
         }
         if (!tablet.isContent() && base.isSplitting(tabletId)) {

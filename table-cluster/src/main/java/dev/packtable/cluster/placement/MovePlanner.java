@@ -69,7 +69,7 @@ final class MovePlanner {
         NodeReport report = reports.getNodeReport(nodeId);
         long requiredBytes =
                 (long) (REQUIRED_SPACE_RATIO * (double) (tabletBytes + incomingBytes.getOrDefault(nodeId, 0L)));
-        return !report.hasUsableDiskBytes() || report.getUsableDiskBytes() >= requiredBytes;
+        return report.getUsableDiskBytes() >= requiredBytes;
     }
 
     private long getLoad(Tablet tablet) {

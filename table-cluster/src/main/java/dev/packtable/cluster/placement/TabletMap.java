@@ -108,11 +108,6 @@ public final class TabletMap {
         return getRecoveryEpoch("metadata");
     }
 
-    /** Returns the fence that hinted deletes carry and must have, which is 0 while hints cannot record one. */
-    public long getHintDeletionFence() {
-        return isEnabled(ClusterVersion.V3) ? getDeletionFence() : 0;
-    }
-
     /** Returns the nodes that have not been removed. */
     public List<NodeRecord> getNodes() {
         return nodes.values().stream()
@@ -128,10 +123,6 @@ public final class TabletMap {
     public boolean isRemovalRequested(String nodeId) {
         NodeRecord node = findNode(nodeId);
         return node != null && (node.getState() == NodeState.DRAINING || node.getState() == NodeState.REMOVED);
-    }
-
-    public boolean canRecordAbandonedNodes() {
-        return isEnabled(ClusterVersion.V3);
     }
 
     public Collection<Tablet> getTablets() {

@@ -53,7 +53,7 @@ public final class AntiEntropy {
 
     private final CellCopier copier;
     private final Predicate<String> reachability;
-    private final Predicate<String> pagingSupport;
+
     /** The first is being pulled from. Peers take turns, since two at once would both supply each missed cell. */
     private final SequencedSet<String> pendingPeerIds = new LinkedHashSet<>();
 
@@ -61,10 +61,9 @@ public final class AntiEntropy {
 
     private volatile boolean backlogApplied;
 
-    public AntiEntropy(CellCopier copier, Predicate<String> reachability, Predicate<String> pagingSupport) {
+    public AntiEntropy(CellCopier copier, Predicate<String> reachability) {
         this.copier = copier;
         this.reachability = reachability;
-        this.pagingSupport = pagingSupport;
     }
 
     /** Returns whether this node has the writes that it missed before it started, as far as reachable peers know them. */
@@ -103,10 +102,8 @@ public final class AntiEntropy {
         rewindIfDue(cursor);
         PullHints.Builder pull = PullHints.newBuilder()
                 .addAllAppliedSequences(cursor.appliedSequences)
-                .setIncludeRecent(!cursor.drained);
-        if (pagingSupport.test(peerId)) {
-            pull.setAfterSequence(cursor.deferredSequence);
-        }
+                .setIncludeRecent(!cursor.drained)
+                .setAfterSequence(cursor.deferredSequence);
         cursor.appliedSequences = List.of();
         copier.scheduler.onCompletion(
                 callPeer(peerId, pull).thenComposeAsync(page -> applyPage(peerId, page), copier.scheduler),

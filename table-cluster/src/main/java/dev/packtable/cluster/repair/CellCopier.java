@@ -148,7 +148,7 @@ public final class CellCopier {
     CompletableFuture<Done> deleteCells(List<Hint> hints) {
         TabletMap map = replicas.getMap();
         List<ByteString> keys = hints.stream()
-                .filter(hint -> hint.getDeletionFence() >= map.getHintDeletionFence())
+                .filter(hint -> hint.getDeletionFence() >= map.getDeletionFence())
                 .flatMap(hint -> hint.getDeletedKeysList().stream())
                 .toList();
         return Batches.runSequentially(

@@ -173,13 +173,9 @@ final class Connection {
                 .addLast(new Handshake.Client(credentials, hello, nodeId, this::finishHandshake, this::recordError));
     }
 
-    private void finishHandshake(Channel authenticated, Hello peer) {
+    private void finishHandshake(Channel authenticated) {
         FrameCodec.install(
-                authenticated,
-                peer,
-                this::allocateAttachment,
-                trafficClass == TrafficClass.BULK,
-                new ResponseHandler());
+                authenticated, this::allocateAttachment, trafficClass == TrafficClass.BULK, new ResponseHandler());
         channel = authenticated;
         lastError = "connection closed";
         recordResponse();

@@ -2,7 +2,6 @@ package dev.packtable.cluster.rpc;
 
 import com.google.protobuf.WireFormat;
 import dev.packtable.cluster.proto.FrameHeader;
-import dev.packtable.cluster.proto.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
@@ -43,8 +42,8 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     private final AttachmentAllocator allocator;
     private final boolean computesValueChecksums;
 
-    /** Includes the checksums, if the peer sends them. */
-    private final byte[] sizePrefix;
+    /** Includes the checksums. */
+    private final byte[] sizePrefix = new byte[CHECKED_PREFIX_BYTES];
 
     private Attachment.Bytes part;
     private boolean atFrameStart = true;
@@ -52,33 +51,27 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     private @Nullable FrameHeader header;
     private final List<Attachment> attachments = new ArrayList<>();
 
-    private FrameCodec(Hello peer, AttachmentAllocator allocator, boolean computesValueChecksums) {
+    private FrameCodec(AttachmentAllocator allocator, boolean computesValueChecksums) {
         this.computesValueChecksums = computesValueChecksums;
         this.allocator = allocator;
-        sizePrefix = new byte[peer.getSendsChecksums() ? CHECKED_PREFIX_BYTES : Integer.BYTES];
+
         part = new Attachment.Bytes(sizePrefix);
     }
 
     /** Makes an authenticated {@code channel} deliver frames to {@code frameHandler}. */
-    static void install(Channel channel, Hello peer, ChannelHandler frameHandler) {
-        install(
-                channel,
-                peer,
-                (_, sizeBytes) -> new byte[sizeBytes],
-                /* computesValueChecksums= */ false,
-                frameHandler);
+    static void install(Channel channel, ChannelHandler frameHandler) {
+        install(channel, (_, sizeBytes) -> new byte[sizeBytes], /* computesValueChecksums= */ false, frameHandler);
     }
 
     static void install(
             Channel channel,
-            Hello peer,
             AttachmentAllocator allocator,
             boolean computesValueChecksums,
             ChannelHandler frameHandler) {
         channel.pipeline()
                 .addLast(
                         new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true),
-                        new FrameCodec(peer, allocator, computesValueChecksums),
+                        new FrameCodec(allocator, computesValueChecksums),
                         frameHandler);
     }
 
@@ -129,9 +122,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     /** Consumes the filled part and returns the array for the next one. */
     private Attachment.Bytes finishPart(ChannelHandlerContext context) throws IOException {
         if (atFrameStart) {
-            verifyChecksum(
-                    ByteBuffer.wrap(sizePrefix, 0, Math.min(sizePrefix.length, SIZE_CHECKSUM_OFFSET)),
-                    SIZE_CHECKSUM_OFFSET);
+            verifyChecksum(ByteBuffer.wrap(sizePrefix, 0, SIZE_CHECKSUM_OFFSET), SIZE_CHECKSUM_OFFSET);
             atFrameStart = false;
             int headerBytes = ByteBuffer.wrap(sizePrefix).getInt() - (sizePrefix.length - Integer.BYTES);
             return new Attachment.Bytes(new byte[checkPartSize(headerBytes)]);
@@ -155,8 +146,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void verifyChecksum(ByteBuffer bytes, int checksumOffset) throws IOException {
-        if (sizePrefix.length == CHECKED_PREFIX_BYTES
-                && computeChecksum(bytes) != ByteBuffer.wrap(sizePrefix).getInt(checksumOffset)) {
+        if (computeChecksum(bytes) != ByteBuffer.wrap(sizePrefix).getInt(checksumOffset)) {
             throw new IOException("a frame does not match its checksum");
         }
     }

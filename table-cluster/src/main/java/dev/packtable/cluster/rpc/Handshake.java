@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Handshake extends ByteToMessageDecoder {
     /** "PTB" and the protocol version. */
     private static final int PROTOCOL_ID = 0x50544202;
+
+    private static final int PROTOCOL_ID_OF_RELEASE_0_1 = 0x50544201;
 
     private static final int NONCE_BYTES = 32;
     private static final int TIMEOUT_SECONDS = 5;
@@ -64,8 +67,19 @@ abstract class Handshake extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        onFailure.accept(cause);
+        onFailure.accept(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
         context.close();
+    }
+
+    private static IOException createUnsupportedReleaseFailure() {
+        return new IOException(Reply.UNSUPPORTED_RELEASE.response().getError());
+    }
+
+    /** Release 0.2.0 is the only one that has this protocol version and no checksums. */
+    private static void checkRelease(Hello peer) throws IOException {
+        if (!peer.getSendsChecksums()) {
+            throw createUnsupportedReleaseFailure();
+        }
     }
 
     final ByteBuf signHello(String role, ByteString peerNonce) throws GeneralSecurityException {
@@ -100,7 +114,7 @@ abstract class Handshake extends ByteToMessageDecoder {
 
     static final class Client extends Handshake {
         private final @Nullable String expectedNodeId;
-        private final BiConsumer<Channel, Hello> onSuccess;
+        private final Consumer<Channel> onSuccess;
         private boolean helloSent;
         private boolean helloReceived;
 
@@ -108,7 +122,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                 Credentials credentials,
                 Hello hello,
                 @Nullable String expectedNodeId,
-                BiConsumer<Channel, Hello> onSuccess,
+                Consumer<Channel> onSuccess,
                 Consumer<Throwable> onFailure) {
             super(credentials, hello, onFailure);
             this.expectedNodeId = expectedNodeId;
@@ -125,6 +139,9 @@ abstract class Handshake extends ByteToMessageDecoder {
                 }
             } else if (input.isReadable(Integer.BYTES + NONCE_BYTES)) {
                 int protocolId = input.readInt();
+                if (protocolId == PROTOCOL_ID_OF_RELEASE_0_1) {
+                    throw createUnsupportedReleaseFailure();
+                }
                 if (protocolId != PROTOCOL_ID) {
                     throw new IOException("protocol ID is %08x, expected %08x".formatted(protocolId, PROTOCOL_ID));
                 }
@@ -141,8 +158,9 @@ abstract class Handshake extends ByteToMessageDecoder {
                 throw new IOException(
                         "the address belongs to node '" + server.getNodeId() + "', not '" + expectedNodeId + "'");
             }
+            checkRelease(server);
             context.pipeline().remove(this);
-            onSuccess.accept(context.channel(), server);
+            onSuccess.accept(context.channel());
         }
 
         @Override
@@ -179,6 +197,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                 throws IOException, GeneralSecurityException {
             Hello client = readVerifiedHello("client", input);
             if (client != null) {
+                checkRelease(client);
                 context.pipeline().remove(this);
                 onSuccess.accept(client, signHello("server", client.getNonce()));
             }

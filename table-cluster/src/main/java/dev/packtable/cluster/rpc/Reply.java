@@ -10,6 +10,12 @@ import java.util.function.IntFunction;
 public record Reply(Response response, List<Attachment> attachments) {
     public static final Reply OK = of(Response.newBuilder());
 
+    /** The transport's own reply if the node runs a release that predates cluster version 3. */
+    public static final Reply UNSUPPORTED_RELEASE = ofError(
+            Status.NOT_SENT,
+            "the peer runs release 0.1.0 or 0.2.0, which cannot run beside this release;"
+                    + " stop all front ends and storage nodes of that release, and then start them with this one");
+
     public static Reply of(Response.Builder response) {
         return new Reply(response.build(), List.of());
     }
@@ -24,6 +30,10 @@ public record Reply(Response response, List<Attachment> attachments) {
 
     public boolean isOk() {
         return getStatus() == Status.OK;
+    }
+
+    public boolean isUnsupportedRelease() {
+        return equals(UNSUPPORTED_RELEASE);
     }
 
     /** Returns whether the node sent this reply, as opposed to the caller's own transport. */

@@ -78,7 +78,7 @@ public final class RpcServer extends ChannelInitializer<Channel> {
             channel.pipeline().addLast(new ChunkedWriteHandler());
         }
         Runnable serve = () -> {
-            FrameCodec.install(channel, peer, new ServerConnection(handler, trafficClass, peer.getNodeId()));
+            FrameCodec.install(channel, new ServerConnection(handler, trafficClass, peer.getNodeId()));
             channel.writeAndFlush(proof);
         };
         if (trafficClass == TrafficClass.CONTROL) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.cluster.proto.Hello;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
 import io.netty.buffer.ByteBuf;
@@ -16,14 +15,11 @@ import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.stream.ChunkedWriteHandler;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameCodecTest {
     private static final Frame FRAME = Frame.ofRequest(
@@ -41,12 +37,10 @@ class FrameCodecTest {
         return bytes;
     }
 
-    static Frame decodeFrame(byte[] bytes, boolean expectsChecksums) {
+    static Frame decodeFrame(byte[] bytes) {
         EmbeddedChannel receiver = new EmbeddedChannel();
-        FrameCodec.install(
-                receiver,
-                Hello.newBuilder().setSendsChecksums(expectsChecksums).build(),
-                new ChannelInboundHandlerAdapter());
+        FrameCodec.install(receiver, new ChannelInboundHandlerAdapter());
+
         receiver.writeInbound(Unpooled.wrappedBuffer(bytes));
         return receiver.readInbound();
     }
@@ -78,7 +72,7 @@ class FrameCodecTest {
         sender.flush();
 
         ByteBuf sent = Unpooled.wrappedBuffer(sender.outboundMessages().toArray(ByteBuf[]::new));
-        assertThat(decodeFrame(ByteBufUtil.getBytes(sent), true).attachments())
+        assertThat(decodeFrame(ByteBufUtil.getBytes(sent)).attachments())
                 .extracting(received -> ((Attachment.Bytes) received).array())
                 .containsExactly(value, new byte[value.length], value);
         sent.release();
@@ -90,29 +84,16 @@ class FrameCodecTest {
         for (int bitIndex = 0; bitIndex < encoded.length * Byte.SIZE; bitIndex++) {
             byte[] corrupt = encoded.clone();
             corrupt[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
-            assertThatThrownBy(() -> decodeFrame(corrupt, true), "bit %d", bitIndex)
+            assertThatThrownBy(() -> decodeFrame(corrupt), "bit %d", bitIndex)
                     .hasMessage("a frame does not match its checksum");
         }
     }
 
-    /** Release 0.2.0 decodes a frame without expecting checksums. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void decodesFrameWithChecksums(boolean expectsChecksums) {
-        assertThat(decodeFrame(encodeFrame(FRAME), expectsChecksums).header().getRequest())
-                .isEqualTo(FRAME.header().getRequest());
-        assertThat(decodeFrame(encodeFrame(Frame.KEEPALIVE), expectsChecksums)
-                        .header()
-                        .hasRequest())
-                .isFalse();
-    }
-
     @Test
-    void decodesFrameOfPeerWithoutChecksums() {
-        byte[] header = FRAME.header().toByteArray();
-        ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES + header.length)
-                .putInt(header.length)
-                .put(header);
-        assertThat(decodeFrame(encoded.array(), false)).isEqualTo(FRAME);
+    void decodesFrameWithChecksums() {
+        assertThat(decodeFrame(encodeFrame(FRAME)).header().getRequest())
+                .isEqualTo(FRAME.header().getRequest());
+        assertThat(decodeFrame(encodeFrame(Frame.KEEPALIVE)).header().hasRequest())
+                .isFalse();
     }
 }

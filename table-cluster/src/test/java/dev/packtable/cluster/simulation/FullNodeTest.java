@@ -153,7 +153,7 @@ class FullNodeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {3, 4})
     void missedDeleteIsAppliedBehindMoreThanOnePageOfRefusedWrites(int clusterVersion) {
         assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster.createAtVersion(clusterVersion));
     }

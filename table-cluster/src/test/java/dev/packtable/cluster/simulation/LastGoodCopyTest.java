@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica has missed a write, one has a corrupt copy of it, and the third is down with the only good copy. */
 @ParameterizedClass
-@ValueSource(ints = {2, 3})
+@ValueSource(ints = {3, 4})
 class LastGoodCopyTest {
     private final SimulatedCluster cluster;
     private final SimulatedClient client;

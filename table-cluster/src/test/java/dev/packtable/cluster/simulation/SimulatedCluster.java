@@ -58,7 +58,7 @@ final class SimulatedCluster {
         this(simulation, nodeCount, tabletsPerTable, ClusterVersions.THIS_BUILD, DEFAULT_LIMITS);
     }
 
-    private SimulatedCluster(
+    SimulatedCluster(
             Simulation simulation,
             int nodeCount,
             int tabletsPerTable,

@@ -36,6 +36,9 @@ final class SimulatedNetwork {
     /** Takes the IDs of the sender and the receiver, and returns an extra delay for one request or reply. */
     ToLongBiFunction<String, String> linkDelayNanos = (_, _) -> 0;
 
+    /** The processes that run release 0.2.0, which the handshake of the others refuses. */
+    final Set<String> unsupportedReleaseIds = new HashSet<>();
+
     private final Simulation simulation;
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
@@ -101,6 +104,13 @@ final class SimulatedNetwork {
                 || listener.port() != target.getPort()
                 || listener.process().isKilled()) {
             replyConsumer.accept(Reply.ofError(Status.NOT_SENT, "connection refused"));
+            return;
+        }
+        if (unsupportedReleaseIds.contains(sourceId) != unsupportedReleaseIds.contains(targetId)) {
+            replyConsumer.accept(
+                    unsupportedReleaseIds.contains(targetId)
+                            ? Reply.UNSUPPORTED_RELEASE
+                            : Reply.ofError(Status.NOT_SENT, "the node closed the handshake"));
             return;
         }
         transmit(
