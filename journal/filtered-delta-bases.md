@@ -41,10 +41,17 @@ The commit's tests were as strict for a client that keeps its filter. They no lo
 The blob bases are reverted, and `ThinPackTest` and the simulation have their former assertions. `FetchTest` asserts that the fetch leaves
 the old blob missing.
 
-## Open case, and next steps
+## Trees as bases
 
-Trees are still bases. So with git 2.56 and `GIT_NO_LAZY_FETCH`, a `tree:0` clone that fetches with a filter that admits trees can fail. With a renamed
-directory, that fetch works against both stock git and 0.3.0. Without any tree base, a blobless fetch had 6.7 times git's bytes.
+That left any of the client's trees as a base. With git 2.56 and `GIT_NO_LAZY_FETCH`, the wider fetch of a `tree:0` clone then failed for a renamed
+directory, which works against both stock git and 0.3.0.
 
-Allowing a filtered fetch only the base at the same path, for trees and blobs, should fail about where stock git does. It was not built or
-measured, and would still fail some fetches that work against 0.3.0.
+| Option | Result |
+| --- | --- |
+| Only what the client provably has | That is no tree at all, since the request of a `tree:0` clone can equal that of a blobless one. Without any tree base, a blobless fetch had 6.7 times git's bytes in 0.3.0. Not built. |
+| **The trees at the paths that the pack changes** | These are stock git's preferred bases. `ThinPackTest` has the renamed directory. A blobless fetch now compares trees even if its stored deltas would do. |
+
+## What remains
+
+- With `GIT_NO_LAZY_FETCH`, the wider fetch of a `tree:0` clone still fails if it edits a large directory in place. It does so against stock git too, but not against 0.3.0.
+- A `blob:limit` fetch keeps up to 2.8 times git's bytes. Blobs at the same path would close that gap, and would bring back the 20 failures of the table's second row.

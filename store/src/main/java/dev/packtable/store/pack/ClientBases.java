@@ -62,11 +62,20 @@ record ClientBases(
     TreeDifference compareTrees(ObjectLoader loader) {
         TreeDifference difference =
                 new ClientCommits(loader, commits).compareTrees(comparedCommits, filter.treeDepthLimit());
-        RoaringBitmap bases = RoaringBitmap.andNot(difference.removed(), sent);
-        return new TreeDifference(
-                difference.added(),
-                filter.equals(ObjectFilter.NONE) ? bases : loader.filterByType(bases, type -> type == OBJ_TREE),
-                difference.removedByAdded());
+        RoaringBitmap bases =
+                filter.equals(ObjectFilter.NONE) ? difference.removed() : findReplacedTrees(loader, difference);
+        return new TreeDifference(difference.added(), RoaringBitmap.andNot(bases, sent), difference.removedByAdded());
+    }
+
+    /**
+     * Returns the client's trees at the paths that the pack changes, which stock git also uses as bases. A clone with a stricter
+     * filter than that of the request lacks them. See journal/filtered-delta-bases.md.
+     */
+    private static RoaringBitmap findReplacedTrees(ObjectLoader loader, TreeDifference difference) {
+        return loader.filterByType(
+                RoaringBitmap.bitmapOfUnordered(
+                        difference.removedByAdded().values().toIntArray()),
+                type -> type == OBJ_TREE);
     }
 
     void addToFingerprint(MessageDigest digest) {

@@ -139,19 +139,18 @@ public final class FetchPlanner {
                             .forEach(clientCommits::add));
         }
         return new ClientBases(
-                hasEveryStoredBaseType() ? RoaringBitmap.andNot(common, selected) : new RoaringBitmap(),
+                hasEveryCommonBase() ? RoaringBitmap.andNot(common, selected) : new RoaringBitmap(),
                 clientCommits,
                 comparedCommits,
                 request.filter(),
                 selected);
     }
 
-    /** Returns whether the filter admits all objects of the types that the pack has. A base has the type of its delta. */
-    private boolean hasEveryStoredBaseType() {
+    /** Returns whether the client has all common objects of the types in the pack. A partial clone has every commit and tag. */
+    private boolean hasEveryCommonBase() {
         ObjectFilter filter = request.filter();
         return filter.equals(ObjectFilter.NONE)
-                || (peelWants().stream().noneMatch(FetchPlanner::isTreeOrBlob)
-                        && (filter.treeDepthLimit() == 0 || (filter.blobSizeLimit() == 0 && !hasTreeFilter())));
+                || (filter.treeDepthLimit() == 0 && peelWants().stream().noneMatch(FetchPlanner::isTreeOrBlob));
     }
 
     private PackPlan.Shape selectShape(RoaringBitmap newTips) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,28 @@ class ThinPackTest {
         byte[] pack = StoreFixture.writePack(fixture.store.open(UPSTREAM), request);
 
         assertThat(fixture.history.indexPack(pack, /* haves= */ List.of())).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1 << 20})
+    void partialCloneGetsNoDeltaAgainstATreeAtAnotherPath(long blobSizeLimit) throws IOException {
+        ObjectId have = fixture.history.createCommit(createDirectory("old", "first"));
+        ObjectId want = fixture.history.createCommit(createDirectory("new", "second"), have);
+        fixture.push(UPSTREAM, MAIN, want);
+        ObjectFilter filter = new ObjectFilter(blobSizeLimit, Integer.MAX_VALUE);
+        var request =
+                new FetchRequest(List.of(want), List.of(have), List.of(), new Deepen.None(), filter, true, true, false);
+
+        byte[] pack = StoreFixture.writePack(fixture.store.open(UPSTREAM), request);
+
+        assertThat(fixture.history.indexPack(pack, /* haves= */ List.of())).hasSize(blobSizeLimit == 0 ? 3 : 4);
+    }
+
+    /** Returns 200 files in {@code directory}, of which one has {@code editedContent}. */
+    private static Map<String, String> createDirectory(String directory, String editedContent) {
+        return IntStream.range(0, 200)
+                .boxed()
+                .collect(Collectors.toMap(i -> directory + "/file" + i, i -> i == 0 ? editedContent : "content " + i));
     }
 
     @Test
