@@ -117,7 +117,7 @@ final class TestFrontend implements AutoCloseable {
         clock.replacements.put("getEpochMillis", () -> System.currentTimeMillis() + clockOffset.toMillis());
         StoreRuntime runtime = clock.wrap(StoreRuntime.class, new SystemRuntime(registry));
         caches = StoreCaches.create(runtime, options.cacheBytes());
-        store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1);
+        store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.DEFAULT);
         if (store.list("", "", 1).isEmpty()) {
             store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
         }

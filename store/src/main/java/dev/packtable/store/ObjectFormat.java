@@ -48,6 +48,11 @@ public enum ObjectFormat {
         return name;
     }
 
+    /** Returns the standard name of the hash function. */
+    public String getAlgorithm() {
+        return algorithm;
+    }
+
     public int getIdLength() {
         return idLength;
     }
@@ -89,9 +94,14 @@ public enum ObjectFormat {
         return ObjectId.fromRaw(new byte[idLength]);
     }
 
+    /** Returns {@code id}, or for a zero ID the one with this format's length. */
+    public ObjectId normalizeId(ObjectId id) {
+        return id.isZero() ? getZeroId() : id;
+    }
+
     /** Returns the hexadecimal form of {@code id}, in which the zero ID has this format's length. */
     public String formatId(ObjectId id) {
-        return id.isZero() ? "0".repeat(getHexLength()) : id.name();
+        return normalizeId(id).name();
     }
 
     /** Returns whether {@code text} is a full hexadecimal ID of this format. */

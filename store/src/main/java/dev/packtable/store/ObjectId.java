@@ -68,7 +68,7 @@ public sealed class ObjectId implements Comparable<ObjectId> {
         return true;
     }
 
-    /** Not meaningful for the zero ID, which may have either format in any pool. */
+    /** For a zero ID, this tells only its length: {@link #zeroId} serves in any pool. */
     public final ObjectFormat getFormat() {
         return this instanceof Sha256Id ? ObjectFormat.SHA_256 : ObjectFormat.SHA_1;
     }

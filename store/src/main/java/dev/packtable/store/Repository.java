@@ -30,6 +30,9 @@ public interface Repository {
 
     RepositorySettings getSettings();
 
+    /** Returns the format of the repository's pool, which never changes. */
+    ObjectFormat getObjectFormat();
+
     /** Returns false if {@code grant} for this repository's name may have been issued while another repository had that name. */
     boolean acceptsNameGrant(GrantIssuance grant);
 

@@ -24,16 +24,20 @@ public interface RepositoryStore extends AutoCloseable {
     OptionalLong findLikelyPoolId(RepositoryName name);
 
     /**
-     * Creates an empty repository in a new pool.
+     * Creates an empty SHA-1 repository in a new pool.
      *
      * @throws NameTakenException here and in every other method, if the new name is in use
      */
     default Repository create(RepositorySettings settings) {
-        return create(settings, null);
+        return create(settings, ObjectFormat.SHA_1, null);
     }
 
-    /** Creates a repository. A {@code restoredId} becomes its ID, unless another repository has that. */
-    Repository create(RepositorySettings settings, @Nullable String restoredId);
+    /**
+     * Creates a repository. A {@code restoredId} becomes its ID, unless another repository has that.
+     *
+     * @throws InvalidRequestException if {@code format} is SHA-256 and the cluster version is below 4
+     */
+    Repository create(RepositorySettings settings, ObjectFormat format, @Nullable String restoredId);
 
     /** Creates a private repository in the pool of {@code parent}, with its branches, tags and default branch. */
     default Repository fork(RepositoryName parent, RepositoryName name) {
@@ -53,7 +57,7 @@ public interface RepositoryStore extends AutoCloseable {
         return fork(parent, name, parentCheck, change, null);
     }
 
-    /** Forks, with a {@code restoredId} as in {@link #create(RepositorySettings, String)}. */
+    /** Forks, with a {@code restoredId} as in {@link #create(RepositorySettings, ObjectFormat, String)}. */
     Repository fork(
             RepositoryName parent,
             RepositoryName name,

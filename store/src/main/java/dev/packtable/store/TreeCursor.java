@@ -1,7 +1,5 @@
 package dev.packtable.store;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import org.eclipse.jgit.util.Paths;
@@ -14,6 +12,7 @@ public final class TreeCursor {
     private static final int TYPE_SYMLINK = 0120000;
 
     private final byte[] tree;
+    private final ObjectFormat format;
     private int start;
     private int nameStart;
     private int nameEnd;
@@ -21,7 +20,8 @@ public final class TreeCursor {
     private int mode;
 
     /** Starts at the first entry. */
-    public TreeCursor(byte[] tree) {
+    public TreeCursor(byte[] tree, ObjectFormat format) {
+        this.format = format;
         this.tree = tree;
         advance();
     }
@@ -45,7 +45,7 @@ public final class TreeCursor {
             offset++;
         }
         nameEnd = offset;
-        end = nameEnd + 1 + OBJECT_ID_LENGTH;
+        end = nameEnd + 1 + format.getIdLength();
     }
 
     public boolean isTree() {
@@ -82,15 +82,13 @@ public final class TreeCursor {
     }
 
     public ObjectId getId() {
-        return ObjectFormat.SHA_1.readId(tree, nameEnd + 1);
+        return format.readId(tree, nameEnd + 1);
     }
 
     /** Appends the entry to {@code output}, with {@code id} in place of its own. */
     public void copyEntry(ObjectId id, ByteArrayOutputStream output) {
         output.write(tree, start, nameEnd + 1 - start);
-        byte[] rawId = new byte[OBJECT_ID_LENGTH];
-        id.copyRawTo(rawId, 0);
-        output.writeBytes(rawId);
+        output.writeBytes(id.toByteArray());
     }
 
     /** Returns whether this cursor's entry has the mode, name and ID of the entry of {@code other}. */

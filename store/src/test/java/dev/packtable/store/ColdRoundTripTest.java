@@ -241,7 +241,7 @@ class ColdRoundTripTest {
             fixture = new StoreFixture(directory);
             Tables tables = new Tables(
                     fixture.chunks, fixture.objectIndex, StoreFixture.withClusterVersion(fixture.tables.metadata(), 3));
-            try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
+            try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.DEFAULT)) {
                 assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, parent, historyPack))
                         .isEqualTo(UPDATED);
             }
@@ -333,7 +333,7 @@ class ColdRoundTripTest {
     }
 
     private ObjectId getBlobId(int fileIndex) {
-        return ObjectHasher.SHA_1.computeId(OBJ_BLOB, ByteBuffer.wrap(getContent(fileIndex)));
+        return ObjectFormat.SHA_1.computeId(OBJ_BLOB, ByteBuffer.wrap(getContent(fileIndex)));
     }
 
     private byte[] getContent(int fileIndex) {
@@ -382,7 +382,7 @@ class ColdRoundTripTest {
         ObjectId parent = commits.getLast();
         files.put("large", TestHistory.createRandomBytes(random, 100_000));
         ObjectId tip = createEdit();
-        try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
+        try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.DEFAULT)) {
             assertThat(StoreFixture.pushPack(
                             store.open(UPSTREAM),
                             MAIN,

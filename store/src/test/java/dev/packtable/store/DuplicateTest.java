@@ -159,7 +159,7 @@ class DuplicateTest {
     @Test
     void collisionIsRejectedAndChangesNothing() throws IOException {
         ObjectId weakId = ObjectId.fromString("1".repeat(40));
-        RepositoryStore store = fixture.createStore(fixture.tables, false, (_, _) -> weakId);
+        RepositoryStore store = fixture.createStore(fixture.tables, false, (_, _, _) -> weakId);
         byte[] firstPack = history.createThinPack(List.of(history.createBlob("first")), List.of());
         byte[] otherPack = history.createThinPack(List.of(history.createBlob("other")), List.of());
         assertThat(StoreFixture.pushPack(store.open(UPSTREAM), "refs/tags/a", weakId, firstPack))

@@ -54,7 +54,7 @@ final class EventFeedAvailabilityTest {
             }
         };
         store = fixture.createStore(
-                new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1);
+                new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.DEFAULT);
         store.create(RepositorySettings.createDefault(UPSTREAM));
     }
 
@@ -104,7 +104,7 @@ final class EventFeedAvailabilityTest {
     @ValueSource(booleans = {false, true})
     void unresponsiveTabletDelaysOnlyOnePage(boolean hasRestoredRepository) throws IOException {
         if (hasRestoredRepository) {
-            store.create(RepositorySettings.createDefault(StoreFixture.FORK), "1".repeat(32));
+            store.create(RepositorySettings.createDefault(StoreFixture.FORK), ObjectFormat.SHA_1, "1".repeat(32));
         }
         CompletableFuture<Boolean> recovery = new CompletableFuture<>();
         AtomicInteger blockedReadCount = new AtomicInteger();

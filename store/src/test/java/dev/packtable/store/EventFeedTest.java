@@ -86,7 +86,7 @@ final class EventFeedTest {
         fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
         createTags(fixture.store, FORK, "deleted", 1);
         fixture.store.delete(FORK);
-        fixture.store.create(RepositorySettings.createDefault(FORK), id);
+        fixture.store.create(RepositorySettings.createDefault(FORK), ObjectFormat.SHA_1, id);
 
         assertThat(readNewEvents())
                 .allMatch(event -> event.repositoryId().equals(id))
@@ -293,7 +293,7 @@ final class EventFeedTest {
                     deletion.kill();
                     continue;
                 }
-                fixture.store.create(RepositorySettings.createDefault(RENAMED), id);
+                fixture.store.create(RepositorySettings.createDefault(RENAMED), ObjectFormat.SHA_1, id);
                 rename(fixture.store, RENAMED, FORK);
                 if (isKilled) {
                     deletion.kill();

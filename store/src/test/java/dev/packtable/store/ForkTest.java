@@ -26,7 +26,7 @@ class ForkTest {
         CollidingTable metadata = new CollidingTable(fixture.tables.metadata());
         Tables tables = new Tables(fixture.chunks, fixture.objectIndex, metadata);
 
-        fixture.createStore(tables, false, ObjectHasher.SHA_1).fork(StoreFixture.UPSTREAM, StoreFixture.FORK);
+        fixture.createStore(tables, false, ObjectHasher.DEFAULT).fork(StoreFixture.UPSTREAM, StoreFixture.FORK);
 
         PoolId pool =
                 new PoolId(fixture.store.open(StoreFixture.FORK).getVersion().poolId());

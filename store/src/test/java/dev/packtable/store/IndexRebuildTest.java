@@ -90,7 +90,7 @@ class IndexRebuildTest {
         assertThat(fixture.chunks
                         .getValues()
                         .values()
-                        .removeIf(chunk -> ObjectInfo.parseAll(chunk)
+                        .removeIf(chunk -> ObjectInfo.parseAll(chunk, ObjectFormat.SHA_1)
                                 .anyMatch(object -> object.id().equals(blob))))
                 .isTrue();
         fixture.objectIndex.recoverFromEmptyReplica();

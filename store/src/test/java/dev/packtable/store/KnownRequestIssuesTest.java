@@ -122,7 +122,7 @@ class KnownRequestIssuesTest {
             }
         };
         try (RepositoryStore store = fixture.createStore(
-                new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1)) {
+                new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.DEFAULT)) {
             store.create(RepositorySettings.createDefault(UPSTREAM));
 
             assertFixed("the shard has no quorum", () -> store.delete(UPSTREAM));
@@ -179,7 +179,7 @@ class KnownRequestIssuesTest {
                         return method.invoke(fixture.tables.metadata(), arguments);
                     });
             try (var store = fixture.createStore(
-                    new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1)) {
+                    new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.DEFAULT)) {
                 assertFixed(
                         "detaching conflicted with other writes",
                         () -> store.runMaintenance(UPSTREAM, Set.of(DETACH), ProgressListener.NONE));

@@ -13,7 +13,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import dev.packtable.store.format.EntryHeader;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
@@ -89,7 +88,7 @@ public final class PackFuzzTest {
                         Payload.deflate(ByteBuffer.wrap(content), scratch).deflated()));
             }
             if (type >= OBJ_COMMIT && type <= OBJ_TAG) {
-                ObjectId id = ObjectHasher.SHA_1.computeId(type, ByteBuffer.wrap(content));
+                ObjectId id = ObjectFormat.SHA_1.computeId(type, ByteBuffer.wrap(content));
                 commands.add(new RefCommand(R_TAGS + entryCount, ObjectId.zeroId(), id));
             }
             previousOffset = offset;
@@ -125,7 +124,7 @@ public final class PackFuzzTest {
     }
 
     private static ObjectId computeId(int type, String content) {
-        return ObjectHasher.SHA_1.computeId(type, ByteBuffer.wrap(content.getBytes(ISO_8859_1)));
+        return ObjectFormat.SHA_1.computeId(type, ByteBuffer.wrap(content.getBytes(ISO_8859_1)));
     }
 
     @Test

@@ -68,7 +68,7 @@ class PushBatchTest {
                 options,
                 runtime,
                 StoreCaches.create(runtime, options.cacheBytes()),
-                ObjectHasher.SHA_1);
+                ObjectHasher.DEFAULT);
     }
 
     @Test

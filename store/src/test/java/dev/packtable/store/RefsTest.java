@@ -127,7 +127,7 @@ class RefsTest {
         Random random = new Random(1);
         List<String> expectedLog = new ArrayList<>(List.of(MAIN));
         StoreServices services = fixture.createServices();
-        try (RepositoryStore store = fixture.createStore(fixture.tables, true, ObjectHasher.SHA_1)) {
+        try (RepositoryStore store = fixture.createStore(fixture.tables, true, ObjectHasher.DEFAULT)) {
             MemberId id = fixture.getMemberId(UPSTREAM);
             ObjectId tip = base;
             for (int i = 0; i < 200; i++) {

@@ -40,7 +40,7 @@ class RepositoryIdentityTest {
                         .create(RepositorySettings.createDefault(NEW_NAME))
                         .getId())
                 .isNotEqualTo(original.getId());
-        Repository restored = fixture.store.create(original.getSettings(), original.getId());
+        Repository restored = fixture.store.create(original.getSettings(), ObjectFormat.SHA_1, original.getId());
         assertThat(restored.getId()).isEqualTo(original.getId());
         assertThat(restored.getRefLogId()).isNotEqualTo(original.getRefLogId());
     }
@@ -51,7 +51,7 @@ class RepositoryIdentityTest {
         assertIdIsRefused(fixture.store, id);
         detachAtEachStep(store -> assertIdIsRefused(store, id));
         fixture.store.delete(UPSTREAM);
-        fixture.store.create(RepositorySettings.createDefault(UPSTREAM), id);
+        fixture.store.create(RepositorySettings.createDefault(UPSTREAM), ObjectFormat.SHA_1, id);
 
         assertIdIsRefused(fixture.store, id);
         assertThatThrownBy(() -> fixture.store.fork(UPSTREAM, FORK, _ -> {}, settings -> settings, id))
@@ -91,7 +91,7 @@ class RepositoryIdentityTest {
         boolean hasMoreSteps = true;
         for (int step = 0; hasMoreSteps; step++) {
             fixture = new StoreFixture(directory);
-            runAtVersion2(() -> fixture.store.create(RepositorySettings.createDefault(FORK), id));
+            runAtVersion2(() -> fixture.store.create(RepositorySettings.createDefault(FORK), ObjectFormat.SHA_1, id));
             try (var paused = new PausedOperation(fixture, step, store -> assertIdIsRefused(store, id))) {
                 hasMoreSteps = paused.wasPaused();
                 fixture.store.updateSettings(
@@ -110,14 +110,14 @@ class RepositoryIdentityTest {
     }
 
     private static void assertIdIsRefused(RepositoryStore store, String id) {
-        assertThatThrownBy(() -> store.create(RepositorySettings.createDefault(NEW_NAME), id))
+        assertThatThrownBy(() -> store.create(RepositorySettings.createDefault(NEW_NAME), ObjectFormat.SHA_1, id))
                 .isInstanceOf(NameTakenException.class)
                 .hasMessageContaining(id);
     }
 
     private static void createUnlessTaken(RepositoryStore store, RepositoryName name, String id) {
         try {
-            store.create(RepositorySettings.createDefault(name), id);
+            store.create(RepositorySettings.createDefault(name), ObjectFormat.SHA_1, id);
         } catch (NameTakenException e) {
             assertThat(e).hasMessageContaining(id);
         }

@@ -44,7 +44,7 @@ public final class RoundTripCounter {
                 wrapTable(ContentTable.class, fixture.objectIndex),
                 wrapTable(MetadataTable.class, fixture.tables.metadata()));
         return new TableRepositoryStore(
-                tables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), ObjectHasher.SHA_1);
+                tables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), ObjectHasher.DEFAULT);
     }
 
     /** Returns the round trips since the last {@link #reset}. */

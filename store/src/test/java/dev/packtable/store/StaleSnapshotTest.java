@@ -218,7 +218,7 @@ class StaleSnapshotTest {
     void thinPackCannotReplaceItsBaseWithACollidingObject() throws IOException {
         IntFunction<ObjectId> idOfLength = length -> ObjectId.fromString("%08x%032x".formatted(length, 0));
         try (RepositoryStore store =
-                fixture.createStore(fixture.tables, false, (_, content) -> idOfLength.apply(content.remaining()))) {
+                fixture.createStore(fixture.tables, false, (_, _, content) -> idOfLength.apply(content.remaining()))) {
             for (String text : List.of("a", "bb")) {
                 new TestPack()
                         .addObject(Constants.OBJ_BLOB, text.getBytes(ISO_8859_1))

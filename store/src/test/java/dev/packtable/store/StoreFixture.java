@@ -102,16 +102,16 @@ public final class StoreFixture {
                 runtime,
                 StoreCaches.create(runtime, 16 << 20),
                 new ScratchSpace(scratchDirectory, runtime),
-                ObjectHasher.SHA_1);
+                ObjectHasher.DEFAULT);
     }
 
     public RepositoryStore createColdStore() {
-        return createStore(tables, false, ObjectHasher.SHA_1);
+        return createStore(tables, false, ObjectHasher.DEFAULT);
     }
 
     /** Returns a store that runs {@code hook} before each call to a table. */
     public RepositoryStore createHookedStore(Runnable hook) {
-        return createStore(createHookedTables(hook), false, ObjectHasher.SHA_1);
+        return createStore(createHookedTables(hook), false, ObjectHasher.DEFAULT);
     }
 
     Tables createHookedTables(Runnable hook) {

@@ -198,7 +198,7 @@ public final class TestHistory {
                 .forEach(object -> offsets.put(fromJgit(object), (int) object.getOffset()));
         Map<ObjectId, EntryHeader> headers = new HashMap<>();
         offsets.forEach((id, offset) -> {
-            EntryHeader header = EntryHeader.parse(ByteBuffer.wrap(pack).position(offset)::get);
+            EntryHeader header = EntryHeader.parse(ByteBuffer.wrap(pack).position(offset)::get, ObjectFormat.SHA_1);
             assertThat(offsets.getOrDefault(header.baseId(), 0))
                     .as("offset of the base of %s", id)
                     .isLessThan(offset);

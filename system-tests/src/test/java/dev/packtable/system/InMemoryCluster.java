@@ -215,7 +215,7 @@ final class InMemoryCluster implements AutoCloseable {
     }
 
     Map<String, String> listRefs(String name) throws IOException, InterruptedException {
-        return new GitTransport(getApi(), new RepositoryName(name)).listRefs();
+        return new GitTransport(getApi(), getApi().getRepository(new RepositoryName(name))).listRefs();
     }
 
     @Override

@@ -106,7 +106,7 @@ final class BackupVerifier {
                         defects.addAll(fileDefects);
                         continue;
                     }
-                    if (scratch != null) {
+                    if (scratch != null && !manifest.members().isEmpty()) {
                         verifyConnectivity(manifest, scratch, completeTips);
                     }
                     restorableManifests.add(state.manifest());
@@ -127,7 +127,7 @@ final class BackupVerifier {
         if (!scratch.isPrefixOf(manifest.packs())) {
             completeTips.clear();
         }
-        Git git = scratch.loadPacks(manifest.packs());
+        Git git = scratch.loadPacks(manifest);
         Set<String> tips = refLayers.collectTips(manifest.listRefs());
         tips.removeAll(completeTips);
         if (!tips.isEmpty()) {

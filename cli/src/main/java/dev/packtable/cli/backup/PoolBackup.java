@@ -8,6 +8,7 @@ import dev.packtable.cli.client.PoolClient;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.transfer.Jobs;
 import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.ObjectFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,10 +107,10 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
         if (wants.isEmpty()) {
             return previous.packs();
         } else if (shouldReplacePacks(previous.packs(), current.members().getFirst())) {
-            return List.of(fetchPack(tips, Set.of()));
+            return List.of(fetchPack(current.getObjectFormat(), tips, Set.of()));
         }
         List<DataFile> packs = new ArrayList<>(previous.packs());
-        packs.add(fetchPack(wants, haves));
+        packs.add(fetchPack(current.getObjectFormat(), wants, haves));
         return packs;
     }
 
@@ -128,7 +129,8 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
                                 .isPresent());
     }
 
-    private DataFile fetchPack(Set<String> wants, Set<String> haves) throws IOException, InterruptedException {
-        return jobs.runJob(() -> files.writeFile("pack", output -> pool.fetchPack(wants, haves, output)));
+    private DataFile fetchPack(ObjectFormat format, Set<String> wants, Set<String> haves)
+            throws IOException, InterruptedException {
+        return jobs.runJob(() -> files.writeFile("pack", output -> pool.fetchPack(format, wants, haves, output)));
     }
 }

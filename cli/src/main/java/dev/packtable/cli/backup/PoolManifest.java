@@ -6,6 +6,7 @@ import dev.packtable.cli.client.PoolClient;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -88,6 +89,11 @@ record PoolManifest(List<DataFile> packs, List<DataFile> baseRefFiles, List<Memb
         return members.stream()
                 .flatMap(member -> Stream.of(member.getId(), member.getName().value()))
                 .toList();
+    }
+
+    /** The manifest must have a member. */
+    ObjectFormat getObjectFormat() {
+        return ApiClient.getObjectFormat(members.getFirst().repository());
     }
 
     List<StoredRefs> listRefs() {

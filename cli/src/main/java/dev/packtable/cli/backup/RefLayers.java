@@ -2,7 +2,6 @@ package dev.packtable.cli.backup;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.packtable.store.ObjectId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ import java.util.stream.Collectors;
 final class RefLayers {
     static final int MAX_INLINE_REF_COUNT = 8;
 
-    private static final String ZERO_ID = ObjectId.zeroId().name();
     private static final int CACHED_BYTES_PER_REF = 200;
 
     private final DataFiles files;
@@ -37,7 +35,7 @@ final class RefLayers {
         Map<String, String> refs = new HashMap<>();
         stored.layerFiles().forEach(file -> refs.putAll(layers.get(file)));
         refs.putAll(stored.inlineLayer());
-        refs.values().removeIf(ZERO_ID::equals);
+        refs.values().removeIf(RefLayers::isDeletion);
         return refs;
     }
 
@@ -81,7 +79,7 @@ final class RefLayers {
                 laterLayers.add(layer);
             }
         }
-        tips.remove(ZERO_ID);
+        tips.removeIf(RefLayers::isDeletion);
         return tips;
     }
 
@@ -93,8 +91,12 @@ final class RefLayers {
                 changes.put(name, id);
             }
         });
-        baseRefs.keySet().forEach(name -> changes.put(name, ZERO_ID));
+        baseRefs.forEach((name, id) -> changes.put(name, "0".repeat(id.length())));
         return changes;
+    }
+
+    private static boolean isDeletion(String id) {
+        return id.chars().allMatch(digit -> digit == '0');
     }
 
     private Map<String, String> readLayer(DataFile file) {

@@ -27,11 +27,12 @@ final class ScratchRepository implements Closeable {
         this.git = new Git(Files.createTempDirectory(scratchDirectory, null));
     }
 
-    /** Returns the repository with the objects of exactly {@code packs}. It indexes only what the last call's lacked. */
-    synchronized Git loadPacks(List<DataFile> packs) throws IOException, InterruptedException {
+    /** Returns the repository with the objects of exactly the packs of {@code manifest}. It indexes only what the last call's lacked. */
+    synchronized Git loadPacks(PoolManifest manifest) throws IOException, InterruptedException {
+        List<DataFile> packs = manifest.packs();
         if (!isInitialized || !isPrefixOf(packs)) {
             FileUtils.cleanDirectory(git.gitDirectory().toFile());
-            git.initBareRepository();
+            git.initBareRepository(manifest.getObjectFormat());
             loadedPacks.clear();
             failure = null;
             isInitialized = true;

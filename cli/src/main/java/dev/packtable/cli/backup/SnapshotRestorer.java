@@ -159,7 +159,7 @@ record SnapshotRestorer(
                                     "a backup of " + member.getId(),
                                     member.getId(),
                                     () -> new SourceRepository.Content(
-                                            scratch.loadPacks(manifest.packs()),
+                                            scratch.loadPacks(manifest),
                                             refLayers.readRefs(member.refs()),
                                             selectSettings(member))))
                             .toList();

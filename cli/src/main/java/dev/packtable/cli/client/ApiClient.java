@@ -13,6 +13,7 @@ import dev.packtable.frontend.api.ApiRoutes;
 import dev.packtable.frontend.api.EventEndpoint;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The repository calls of the REST API. Thread-safe. An error response is a {@link RequestException}. */
 public final class ApiClient {
+    public static final String OBJECT_FORMAT_FIELD = "object_format";
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(10);
     private static final int PAGE_SIZE = 1_000;
@@ -140,6 +143,18 @@ public final class ApiClient {
 
     public static String getId(JsonNode repository) {
         return repository.required("id").asText();
+    }
+
+    /** Releases before 0.4.0 omit the field, in responses, exports and backups. */
+    public static ObjectFormat getObjectFormat(JsonNode repository) {
+        String name = repository.path(OBJECT_FORMAT_FIELD).asText(ObjectFormat.SHA_1.getName());
+        return ObjectFormat.findByName(name)
+                .orElseThrow(() -> new CommandException("the object format '" + name + "' is not supported"));
+    }
+
+    /** Returns the fields that create a repository of {@code format}. Releases before 0.4.0 refuse the field. */
+    public static Map<String, String> formatCreationFields(ObjectFormat format) {
+        return format == ObjectFormat.SHA_1 ? Map.of() : Map.of(OBJECT_FORMAT_FIELD, format.getName());
     }
 
     /** {@code repository} must not come from a listing, which omits the pool. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.cli.support.Subprocess;
+import dev.packtable.store.ObjectFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,8 +25,8 @@ public record Git(Path gitDirectory, @Nullable Endpoint endpoint) {
         this(gitDirectory, null);
     }
 
-    public void initBareRepository() throws IOException, InterruptedException {
-        run("init", "--bare", "--template=", "--object-format=sha1");
+    public void initBareRepository(ObjectFormat format) throws IOException, InterruptedException {
+        run("init", "--bare", "--template=", "--object-format=" + format.getName());
     }
 
     /** Returns git's output, one {@code char} per byte, or throws {@link CommandException} with its error output. */

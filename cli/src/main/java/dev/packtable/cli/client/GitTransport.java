@@ -3,7 +3,9 @@ package dev.packtable.cli.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,12 +31,18 @@ import org.eclipse.jgit.util.RawParseUtils;
  * Git's wire protocol for one repository, without a git process. In a ref name, each {@code char} is one byte. JGit's
  * packet reader is not used because it decodes UTF-8.
  */
-public record GitTransport(ApiClient api, RepositoryName name) {
+public record GitTransport(ApiClient api, RepositoryName name, ObjectFormat format) {
     /** The side band carries the keep-alives that stop a proxy from closing the connection during a long import. */
-    private static final String PUSH_CAPABILITIES = "\0report-status side-band-64k quiet atomic push-options";
+    private static final String PUSH_CAPABILITIES =
+            "\0report-status side-band-64k quiet atomic push-options object-format=";
 
     private static final String IMPORT_OPTION = "packtable.import";
     private static final int LENGTH_BYTES = 4;
+
+    /** {@code repository} is the API's description. */
+    public GitTransport(ApiClient api, JsonNode repository) {
+        this(api, ApiClient.getName(repository), ApiClient.getObjectFormat(repository));
+    }
 
     /** Returns the object ID of each ref, by name, as of one instant. */
     public Map<String, String> listRefs() throws IOException, InterruptedException {
@@ -75,7 +83,8 @@ public record GitTransport(ApiClient api, RepositoryName name) {
         ByteArrayOutputStream request = new ByteArrayOutputStream();
         PacketLineOut packets = new PacketLineOut(request);
         for (String command : commands) {
-            packets.writePacket((request.size() == 0 ? command + PUSH_CAPABILITIES : command).getBytes(ISO_8859_1));
+            packets.writePacket((request.size() == 0 ? command + PUSH_CAPABILITIES + format.getName() : command)
+                    .getBytes(ISO_8859_1));
         }
         packets.end();
         packets.writeString(IMPORT_OPTION);
@@ -111,6 +120,7 @@ public record GitTransport(ApiClient api, RepositoryName name) {
         ByteArrayOutputStream request = new ByteArrayOutputStream();
         PacketLineOut packets = new PacketLineOut(request);
         packets.writeString("command=" + command + "\n");
+        packets.writeString("object-format=" + format.getName() + "\n");
         packets.writeDelim();
         for (String argument : arguments) {
             packets.writeString(argument + "\n");

@@ -1,23 +1,25 @@
 package dev.packtable.cli.client;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.store.ObjectFormat;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import org.eclipse.jgit.lib.Constants;
 
 /** Checks the trailer of the pack that is written to it, and stores nothing. Not thread-safe. */
 public final class PackVerifier extends OutputStream {
     public static final int HEADER_BYTES = 12;
 
-    private final MessageDigest digest = Constants.newMessageDigest();
+    private final MessageDigest digest;
     private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
 
     /** The last bytes so far, which are not in the digest because they may be the trailer. */
     private byte[] tail = {};
+
+    public PackVerifier(ObjectFormat format) {
+        digest = format.createDigest();
+    }
 
     public static int parseObjectCount(byte[] header) {
         return ByteBuffer.wrap(header).getInt(HEADER_BYTES - Integer.BYTES);
@@ -31,7 +33,7 @@ public final class PackVerifier extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) {
         header.put(bytes, offset, Math.min(length, header.remaining()));
-        int hashedBytes = Math.max(0, tail.length + length - OBJECT_ID_LENGTH);
+        int hashedBytes = Math.max(0, tail.length + length - digest.getDigestLength());
         int hashedTailBytes = Math.min(hashedBytes, tail.length);
         int hashedInputBytes = hashedBytes - hashedTailBytes;
         digest.update(tail, 0, hashedTailBytes);

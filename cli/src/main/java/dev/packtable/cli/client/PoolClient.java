@@ -3,6 +3,7 @@ package dev.packtable.cli.client;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.support.Json;
+import dev.packtable.store.ObjectFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -40,10 +41,10 @@ public record PoolClient(ApiClient api, String poolId) {
     }
 
     /** Writes a thin pack of what {@code wants} reach and {@code haves} do not. Fails with 409 if GC has removed a want. */
-    public void fetchPack(Collection<String> wants, Collection<String> haves, OutputStream output)
+    public void fetchPack(ObjectFormat format, Collection<String> wants, Collection<String> haves, OutputStream output)
             throws IOException, InterruptedException {
         try (InputStream pack = api.postText(getPath() + "/pack", Git.formatRange(wants, haves))) {
-            PackVerifier verifier = new PackVerifier();
+            PackVerifier verifier = new PackVerifier(format);
             pack.transferTo(new TeeOutputStream(output, verifier));
             verifier.finishPack();
         }

@@ -67,7 +67,7 @@ public final class FrontendCommand implements Callable<Integer> {
         registry.gauge("packtable.cache.off.heap.used.bytes", caches.offHeap(), OffHeapChunkCache::getUsedBytes);
         registry.gauge("packtable.cache.off.heap.max.bytes", caches, StoreCaches::offHeapBytes);
         TableRepositoryStore store =
-                new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.SHA_1);
+                new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.DEFAULT);
         CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
         Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
                 .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);

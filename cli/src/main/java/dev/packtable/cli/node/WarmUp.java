@@ -117,7 +117,7 @@ final class WarmUp {
                 /* affinity= */ null);
         try (StoreCaches caches = StoreCaches.create(runtime, CACHE_BYTES, CACHE_BYTES);
                 var store = new TableRepositoryStore(
-                        tables, StoreOptions.createDefault(scratchDirectory), runtime, caches, ObjectHasher.SHA_1);
+                        tables, StoreOptions.createDefault(scratchDirectory), runtime, caches, ObjectHasher.DEFAULT);
                 var server = FrontendServer.start(
                         config,
                         new FrontendServices(

@@ -3,6 +3,7 @@ package dev.packtable.cli.transfer;
 import static org.eclipse.jgit.lib.Constants.R_REFS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Git;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
@@ -38,9 +39,11 @@ record BareRepositoryReader(Path directory, @Nullable String expectedId) impleme
         if (!Objects.equals(expectedId, metadata.flatMap(ExportMetadata::findId).orElse(null))) {
             throw new CommandException("an export has replaced " + directory + " with another repository");
         }
-        if (!git.run("rev-parse", "--is-shallow-repository", "--show-object-format")
-                .equals("false\nsha1")) {
-            throw new CommandException("a shallow or SHA-256 repository cannot be imported");
+        List<String> properties = git.run("rev-parse", "--is-shallow-repository", "--show-object-format")
+                .lines()
+                .toList();
+        if (!properties.getFirst().equals("false")) {
+            throw new CommandException("a shallow repository cannot be imported");
         }
         // This fails on a broken ref, which a listing would silently omit.
         git.run("rev-list", "--all", "--max-count=0");
@@ -48,6 +51,7 @@ record BareRepositoryReader(Path directory, @Nullable String expectedId) impleme
         requireReadableRefDirectories();
         ObjectNode description =
                 metadata.isPresent() ? metadata.get().repository().deepCopy() : readRefRestrictions(git, refs.keySet());
+        description.put(ApiClient.OBJECT_FORMAT_FIELD, properties.getLast());
         description.remove(DefaultBranch.BASE64_FIELD);
         git.findHeadBranch()
                 .map(DefaultBranch::new)

@@ -5,7 +5,6 @@ import dev.packtable.cli.client.Git;
 import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.PackVerifier;
 import dev.packtable.cli.support.CommandException;
-import dev.packtable.store.ObjectId;
 import dev.packtable.store.PushTooLargeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -33,7 +32,6 @@ record MirrorPush(
         String partRefPrefix,
         Supplier<ApiClient> pushApi,
         Jobs.Action<RefChange> beforePush) {
-    private static final String ZERO_ID = ObjectId.zeroId().name();
 
     /** A front end holds all commands of a push in memory. */
     private static final int MAX_COMMAND_COUNT = 100_000;
@@ -49,9 +47,9 @@ record MirrorPush(
     List<String> pushRefs(Map<String, String> oldRefs, Map<String, String> newRefs)
             throws IOException, InterruptedException {
         RefChange change = new RefChange(source, oldRefs, newRefs);
+        String zeroId = target.format().getZeroId().name();
         List<String> commands = change.listChangedNames().stream()
-                .map(name ->
-                        oldRefs.getOrDefault(name, ZERO_ID) + " " + newRefs.getOrDefault(name, ZERO_ID) + " " + name)
+                .map(name -> oldRefs.getOrDefault(name, zeroId) + " " + newRefs.getOrDefault(name, zeroId) + " " + name)
                 .toList();
         if (commands.size() > MAX_COMMAND_COUNT) {
             return pushInTwoSteps(change, change.splitByNames().orElseThrow());
@@ -75,7 +73,7 @@ record MirrorPush(
     }
 
     private List<String> sendPush(List<String> commands, RefChange change) throws IOException, InterruptedException {
-        GitTransport pushTarget = new GitTransport(pushApi.get(), target.name());
+        GitTransport pushTarget = new GitTransport(pushApi.get(), target.name(), target.format());
         Set<String> wants = change.listWants();
         if (wants.isEmpty()) {
             return pushTarget.pushImport(commands, InputStream.nullInputStream());
@@ -102,7 +100,7 @@ record MirrorPush(
         if (!target.reachesAll(wants)) {
             throw new CommandException("the push was accepted, but its tips cannot be read back");
         }
-        PackVerifier verifier = new PackVerifier();
+        PackVerifier verifier = new PackVerifier(target.format());
         target.fetchPack(wants, haves.isEmpty() ? Set.of() : findBoundary(wants, haves), verifier);
         int objectCount = verifier.finishPack();
         if (objectCount < expectedObjectCount) {

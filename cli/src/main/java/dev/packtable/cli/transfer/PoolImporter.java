@@ -87,7 +87,8 @@ public final class PoolImporter {
         } else if (existing != null && policy == ConflictPolicy.SKIP) {
             throw new CommandException("another repository has its name; rename or delete that one");
         } else if (existing != null) {
-            String summary = updater.updateRepository(member, ApiClient.getId(existing));
+            String summary =
+                    updater.updateRepository(member, ApiClient.getId(existing), ApiClient.getObjectFormat(existing));
             // A fork may have been detached, so only upstream determines the pool.
             if (policy == ConflictPolicy.ADOPT
                     && target.get() == null

@@ -74,12 +74,12 @@ public record PoolLink(String poolId) {
         if (live == null) {
             return Optional.empty();
         }
-        GitTransport transport = new GitTransport(api.restrictToRepository(ApiClient.getId(live)), upstream.name());
+        GitTransport transport = new GitTransport(api.restrictToRepository(ApiClient.getId(live)), live);
         Set<String> tips = Set.copyOf(transport.listRefs().values());
         Git git = new Git(Path.of(upstream.origin()));
         Set<String> headIds = git.findObjectTypes(List.of("HEAD")).keySet();
         boolean isCopy = (!tips.isEmpty() && git.findObjectTypes(tips).keySet().equals(tips))
-                || (!headIds.isEmpty() && transport.reachesAll(headIds));
+                || (headIds.stream().anyMatch(transport.format()::isId) && transport.reachesAll(headIds));
         if (!isCopy) {
             return Optional.empty();
         }

@@ -106,19 +106,19 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
     }
 
     /** Only an admin of all repositories can name the ID. Otherwise, the caller's checks before and after must do. */
-    private Map<String, String> listRefs(RepositoryName name, String id) throws IOException, InterruptedException {
+    private Map<String, String> listRefs(JsonNode repository) throws IOException, InterruptedException {
         try {
-            return new GitTransport(api.restrictToRepository(id), name).listRefs();
+            return new GitTransport(api.restrictToRepository(ApiClient.getId(repository)), repository).listRefs();
         } catch (RequestException e) {
             if (e.getStatus() != Problem.FORBIDDEN) {
                 throw e;
             }
-            return new GitTransport(api, name).listRefs();
+            return new GitTransport(api, repository).listRefs();
         }
     }
 
     private String updateCopy(RepositoryName name, JsonNode initial) throws IOException, InterruptedException {
-        Map<String, String> refs = listRefs(name, ApiClient.getId(initial));
+        Map<String, String> refs = listRefs(initial);
         JsonNode repository = findRepository(name, ApiClient.getId(initial))
                 .orElseThrow(() -> new CommandException("it was deleted or renamed during the export"));
         if (!repository.required("hidden_ref_prefixes").isEmpty()) {
@@ -129,7 +129,7 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
         Git git = new Git(directory, endpoint);
         if (!prepareCopy(git, repository)) {
             ExportMetadata.write(directory, repository, /* incomplete= */ true);
-            git.initBareRepository();
+            git.initBareRepository(ApiClient.getObjectFormat(repository));
         } else if (!repository.required("public").asBoolean()) {
             // An export that fails halfway must not leave private commits in a copy that is marked public.
             ExportMetadata.write(directory, repository, /* incomplete= */ false);
@@ -161,11 +161,12 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
             return false;
         }
         // A copy without an ID may be of an earlier repository of this name. It is updated only if that loses nothing.
-        if (copy.findId().isPresent()
-                ? !copy.findId().get().equals(ApiClient.getId(repository))
-                : (!copy.incomplete()
-                        && !new GitTransport(api, name)
-                                .reachesAll(git.listLocalRefs().values()))) {
+        if (ApiClient.getObjectFormat(copy.repository()) != ApiClient.getObjectFormat(repository)
+                || (copy.findId().isPresent()
+                        ? !copy.findId().get().equals(ApiClient.getId(repository))
+                        : (!copy.incomplete()
+                                && !new GitTransport(api, repository)
+                                        .reachesAll(git.listLocalRefs().values())))) {
             output.retireCopy(name);
             return false;
         }

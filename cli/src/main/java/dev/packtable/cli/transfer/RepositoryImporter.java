@@ -9,6 +9,7 @@ import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.HashMap;
@@ -54,10 +55,11 @@ public final class RepositoryImporter {
         if (deleteAbandonedCopies(source)) {
             recordCancelledRename(record, _ -> true);
         }
-        JsonNode created = createStagingRepository(source, target);
+        ObjectFormat format = ApiClient.getObjectFormat(content.description());
+        JsonNode created = createStagingRepository(source, format, target);
         RepositoryName stagingName = ApiClient.getName(created);
         try {
-            GitTransport staging = new GitTransport(api, stagingName);
+            GitTransport staging = new GitTransport(api, stagingName, format);
             Map<String, String> inheritedRefs = target == null ? Map.of() : staging.listRefs();
             MirrorPush push = new MirrorPush(content.git(), staging, _ -> {});
             if (!inheritedRefs.equals(refs)) {
@@ -135,11 +137,11 @@ public final class RepositoryImporter {
     }
 
     /** Each attempt has a name of its own, so that it can never publish what a concurrent import is still building. */
-    private JsonNode createStagingRepository(SourceRepository source, @Nullable TargetPool target)
+    private JsonNode createStagingRepository(SourceRepository source, ObjectFormat format, @Nullable TargetPool target)
             throws IOException, InterruptedException {
         String id = source.id();
         RepositoryName name = new RepositoryName(getStagingPrefix(source) + UUID.randomUUID());
-        Map<String, Object> fields = new HashMap<>();
+        Map<String, Object> fields = new HashMap<>(ApiClient.formatCreationFields(format));
         if (target != null) {
             // The default branch cannot be deleted, and the fork may have to lose any branch that it inherits.
             fields.putAll(DefaultBranch.createPlaceholder().toFields());

@@ -9,6 +9,7 @@ import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.ObjectFormat;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
@@ -35,10 +36,11 @@ final class RepositoryUpdater {
     }
 
     /** Compares {@code source} with the repository of its name and {@code liveId}, and applies the policy. Returns a summary. */
-    String updateRepository(SourceRepository source, String liveId) throws IOException, InterruptedException {
+    String updateRepository(SourceRepository source, String liveId, ObjectFormat liveFormat)
+            throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return attemptUpdate(source, liveId, /* isRetry= */ attempt > 1);
+                return attemptUpdate(source, liveId, liveFormat, /* isRetry= */ attempt > 1);
             } catch (RequestException e) {
                 // A second attempt to overwrite would discard pushes that followed the other update.
                 if (!e.isProblem(Problem.CONFLICT)
@@ -51,16 +53,20 @@ final class RepositoryUpdater {
     }
 
     /** Fails with 409 if another update has written the record meanwhile, since that may have read a later source. */
-    private String attemptUpdate(SourceRepository source, String liveId, boolean isRetry)
+    private String attemptUpdate(SourceRepository source, String liveId, ObjectFormat liveFormat, boolean isRetry)
             throws IOException, InterruptedException {
         ApiClient restrictedApi = api.restrictToRepository(liveId);
-        GitTransport target = new GitTransport(restrictedApi, source.name());
+        GitTransport target = new GitTransport(restrictedApi, source.name(), liveFormat);
         // In this order, the source is at least as new as whatever the record and the live state came from.
         TransferRecord<Provenance> record = Provenance.read(api, source.name());
         cancelWriteInFlight(record, source, liveId, isRetry);
         Map<String, String> liveRefs = target.listRefs();
         JsonNode live = restrictedApi.getRepository(source.name());
         SourceRepository.Content content = source.reader().run();
+        if (ApiClient.getObjectFormat(content.description()) != liveFormat) {
+            throw new CommandException("the repository of its name has the object format " + liveFormat.getName()
+                    + ", and was left unchanged; rename or delete that one");
+        }
         Map<String, String> refs = content.selectRefs();
         boolean hasEqualRefs = liveRefs.equals(refs);
         if (hasEqualRefs && policy == ConflictPolicy.FAIL) {

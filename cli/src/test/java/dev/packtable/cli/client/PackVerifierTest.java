@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.store.ObjectFormat;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.eclipse.jgit.lib.Constants;
@@ -35,7 +36,7 @@ class PackVerifierTest {
     }
 
     private static int verifyPack(byte[] pack, int writeBytes) {
-        PackVerifier verifier = new PackVerifier();
+        PackVerifier verifier = new PackVerifier(ObjectFormat.SHA_1);
         for (int offset = 0; offset < pack.length; offset += writeBytes) {
             verifier.write(pack, offset, Math.min(writeBytes, pack.length - offset));
         }

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.access;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
@@ -51,6 +52,10 @@ public final class VisibleRefs {
     /** Unless one {@link #isLimited}, two instances have the same refs if their versions and {@link #isFiltered} are equal. */
     public RepositoryVersion getVersion() {
         return repository.getVersion();
+    }
+
+    public ObjectFormat getObjectFormat() {
+        return repository.getObjectFormat();
     }
 
     public boolean isFiltered() {

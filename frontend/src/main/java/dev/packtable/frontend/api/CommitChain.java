@@ -14,7 +14,9 @@ import dev.packtable.frontend.browse.MergeConflictException;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
@@ -146,9 +148,11 @@ final class CommitChain {
         if (!refName.startsWith(Constants.R_REFS)) {
             throw new InvalidRequestException("ref must be a full name, such as refs/heads/main");
         }
+        ObjectFormat format = browsers.target().getRepository().getObjectFormat();
         ObjectId currentId =
-                browsers.target().getRefs().findRef(refName).map(Ref::id).orElse(ObjectId.zeroId());
+                browsers.target().getRefs().findRef(refName).map(Ref::id).orElseGet(format::getZeroId);
         ObjectId expectedId = body.findOldId().orElse(currentId);
+        RefUpdateJson.checkFormat(expectedId, format, "old_id");
         if (!expectedId.equals(currentId)) {
             throw new ProblemException(Problem.CONFLICT, body.ref() + " is not at old_id " + expectedId.name());
         }

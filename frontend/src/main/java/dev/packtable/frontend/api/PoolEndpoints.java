@@ -1,8 +1,5 @@
 package dev.packtable.frontend.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_STRING_LENGTH;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -21,7 +18,7 @@ import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RequestMemory;
 import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.PushbackInputStream;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -85,19 +82,22 @@ final class PoolEndpoints {
         PoolReader pool = openPool(call);
         List<ObjectId> wants = new ArrayList<>();
         List<ObjectId> haves = new ArrayList<>();
-        PushbackInputStream body =
-                new PushbackInputStream(new BufferedInputStream(call.exchange().getRequestBody()));
-        for (int firstByte = body.read(); firstByte >= 0; firstByte = body.read()) {
-            if (firstByte != '^') {
-                body.unread(firstByte);
+        InputStream body = new BufferedInputStream(call.exchange().getRequestBody());
+        StringBuilder line = new StringBuilder();
+        for (int next = body.read(); next >= 0 || !line.isEmpty(); next = body.read()) {
+            if (next >= 0 && next != '\n' && line.length() <= ObjectFormat.SHA_256.getHexLength()) {
+                line.append((char) next);
+                continue;
             }
-            String id = new String(body.readNBytes(OBJECT_ID_STRING_LENGTH), ISO_8859_1);
-            if (!ObjectFormat.SHA_1.isId(id) || body.read() != '\n') {
+            boolean isHave = !line.isEmpty() && line.charAt(0) == '^';
+            String id = line.substring(isHave ? 1 : 0);
+            if (next != '\n' || !ObjectId.isId(id)) {
                 throw new InvalidRequestException(
                         "line " + (wants.size() + haves.size() + 1) + " must be an object ID, with ^ before a have");
             }
             RequestMemory.reserveInputMemory(MEMORY_BYTES_PER_ID);
-            (firstByte == '^' ? haves : wants).add(ObjectId.fromString(id));
+            (isHave ? haves : wants).add(ObjectId.fromString(id));
+            line.setLength(0);
         }
         // Planning alone can take seconds, so it does not take a slot from polls and small fetches.
         call.permit().acquireSlot(Workload.LARGE);

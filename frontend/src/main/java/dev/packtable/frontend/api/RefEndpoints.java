@@ -91,6 +91,10 @@ final class RefEndpoints {
                 : access.openReadable(call.grant(), new RepositoryName(body.source()));
         Repository repository = access.openReadable(call.grant(), call.getRepositoryName());
         permissionCheck.accept(repository);
+        for (RefCommand command : commands) {
+            RefUpdateJson.checkFormat(command.oldId(), repository.getObjectFormat(), "old_id");
+            RefUpdateJson.checkFormat(command.newId(), repository.getObjectFormat(), "new_id");
+        }
         PushRequest request = pushAuthorizer.createRequest(
                 repository,
                 source == null ? repository : source,

@@ -5,6 +5,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -45,7 +46,7 @@ final class RepositoryEndpoints {
         // Computed for a fork too, so that an invalid field is refused before the fork exists.
         RepositorySettings settings = change.applyTo(RepositorySettings.createDefault(name));
         Repository repository = change.forkOf() == null
-                ? store.create(settings, change.id())
+                ? store.create(settings, ObjectFormat.SHA_1, change.id())
                 : forkRepository(call.grant(), new RepositoryName(change.forkOf()), name, change);
         recordCreator(repository, call.grant());
         call.exchange().setStatus(HttpResponseStatus.CREATED.code());

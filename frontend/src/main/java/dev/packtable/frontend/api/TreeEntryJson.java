@@ -48,7 +48,7 @@ record TreeEntryJson(
                 writeBytesField(output, PATH, path, 0);
             }
             output.writeRaw(FIELDS_BY_MODE.computeIfAbsent(item.entry.mode(), _ -> formatModeFields(item.entry)));
-            byte[] id = new byte[Constants.OBJECT_ID_STRING_LENGTH];
+            byte[] id = new byte[item.entry.id().getFormat().getHexLength()];
             item.entry.id().copyTo(id, 0);
             output.writeFieldName(ID);
             output.writeRawUTF8String(id, 0, id.length);

@@ -38,7 +38,8 @@ public record CommitInfo(
 
     static CommitInfo from(Commit commit) {
         Commit text = convertToUtf8(commit);
-        Optional<CommitSignature> signed = CommitSignature.parse(commit.getContent());
+        Optional<CommitSignature> signed =
+                CommitSignature.parse(commit.getContent(), commit.getId().getFormat());
         return new CommitInfo(
                 commit.getId().name(),
                 commit.getTreeId().name(),

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +106,7 @@ final class PatchFormatter {
         return isBinary.test(blob) ? null : differ.readText(blob);
     }
 
-    private static String formatHeader(PathChange change) {
+    private String formatHeader(PathChange change) {
         TreeEntry oldEntry = change.oldEntry();
         TreeEntry newEntry = change.newEntry();
         List<String> lines = new ArrayList<>();
@@ -125,7 +126,8 @@ final class PatchFormatter {
         }
         if (!oldEntry.id().equals(newEntry.id())) {
             String mode = oldEntry.mode() == newEntry.mode() ? " " + newEntry.formatMode() : "";
-            lines.add("index " + oldEntry.id().name() + ".." + newEntry.id().name() + mode);
+            ObjectFormat format = reader.getObjectFormat();
+            lines.add("index " + format.formatId(oldEntry.id()) + ".." + format.formatId(newEntry.id()) + mode);
         }
         return String.join("\n", lines) + "\n";
     }

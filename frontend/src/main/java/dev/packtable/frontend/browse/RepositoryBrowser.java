@@ -16,7 +16,6 @@ import dev.packtable.store.BulkReader;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RequestCancellation;
@@ -231,14 +230,15 @@ public final class RepositoryBrowser {
     private ObjectId resolveRevision(String revision, IntPredicate isExpectedType) throws IOException {
         ObjectId id = findTargets(List.of(revision)).get(revision);
         if (id == null || !isExpectedType.test(getObject(id).getType())) {
-            throw createNotFound(ObjectFormat.SHA_1.isId(revision) || id != null ? "commit" : "ref", revision);
+            throw createNotFound(
+                    repository.getObjectFormat().isId(revision) || id != null ? "commit" : "ref", revision);
         }
         return id;
     }
 
     /** Does not check that the repository reaches a full ID. */
     private Optional<ObjectId> findRevisionId(String revision) {
-        return ObjectFormat.SHA_1.isId(revision)
+        return repository.getObjectFormat().isId(revision)
                 ? Optional.of(ObjectId.fromString(revision))
                 : refs.expandName(revision).stream()
                         .findFirst()
@@ -255,11 +255,11 @@ public final class RepositoryBrowser {
     }
 
     private Optional<ObjectId> findId(String text, IntPredicate isExpectedType) {
-        if (ObjectFormat.SHA_1.isId(text)) {
+        if (repository.getObjectFormat().isId(text)) {
             return Optional.of(ObjectId.fromString(text))
                     .filter(id -> reader.findObject(id).isPresent());
         }
-        if (text.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(text, ObjectFormat.SHA_1)) {
+        if (text.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(text, repository.getObjectFormat())) {
             return Optional.empty();
         }
         AbbreviatedObjectId prefix = new AbbreviatedObjectId(text);

@@ -36,6 +36,10 @@ final class StoreObjectReader {
         this.repositories = repositories;
     }
 
+    ObjectFormat getObjectFormat() {
+        return repositories.getFirst().getObjectFormat();
+    }
+
     /** Looks up objects that are about to be opened, which saves a storage round trip for each. */
     void prefetchObjects(Stream<ObjectId> ids) {
         if (knownObjects.size() > knownObjectLimit) {
@@ -112,7 +116,7 @@ final class StoreObjectReader {
     /** Makes a new object readable within this request. Nothing is stored. */
     ObjectId createObject(int type, byte[] content) {
         RequestMemory.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
-        ObjectId id = ObjectFormat.SHA_1.computeId(type, content);
+        ObjectId id = getObjectFormat().computeId(type, content);
         createdObjects.put(id, new CreatedObject(type, ByteString.copyFrom(content)));
         return id;
     }
@@ -122,7 +126,7 @@ final class StoreObjectReader {
         RequestMemory.reserveMemory(
                 createdObjects.values().stream().mapToLong(GitObject::getSize).sum());
         try (ByteString.Output pack = ByteString.newOutput()) {
-            WholeObjectPack.write(ObjectFormat.SHA_1, createdObjects.values(), pack);
+            WholeObjectPack.write(getObjectFormat(), createdObjects.values(), pack);
             return pack.toByteString().newInput();
         }
     }

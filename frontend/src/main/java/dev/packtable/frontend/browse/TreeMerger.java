@@ -5,7 +5,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeEntry;
 import java.io.ByteArrayOutputStream;
@@ -137,10 +136,9 @@ final class TreeMerger {
                 new SimilarityScorer(reader, attributes::isBinary),
                 path -> otherPaths.contains(path)
                         || TreePaths.streamAncestors(path).anyMatch(removedDirectories::contains));
+        ObjectId emptyBlobId = reader.getObjectFormat().getEmptyBlobId();
         renames.pairFiles(changes.stream()
-                .filter(change -> change.streamEntries()
-                        .map(TreeEntry::id)
-                        .noneMatch(ObjectFormat.SHA_1.getEmptyBlobId()::equals))
+                .filter(change -> change.streamEntries().map(TreeEntry::id).noneMatch(emptyBlobId::equals))
                 .toList());
         List<PathChange> pairedChanges = renames.applyRenames(changes);
         pathConflicts.addAll(renames.listAmbiguousPaths());

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.TreeCursor;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 
 /** Reads trees with one batched lookup per level, where a depth-first walk makes one per tree. Not thread-safe. */
 final class TreeReader {
@@ -33,8 +32,11 @@ final class TreeReader {
 
     /** Returns the entries of {@code tree} with their names, in Git's order; none if it is not a tree. */
     Stream<Map.Entry<String, TreeEntry>> streamEntries(TreeEntry tree) {
-        return Stream.iterate(openTree(tree), parser -> !parser.eof(), CanonicalTreeParser::next)
-                .map(parser -> Map.entry(getName(parser), getEntry(parser)));
+        return Stream.iterate(openTree(tree), TreeCursor::hasEntry, cursor -> {
+                    cursor.advance();
+                    return cursor;
+                })
+                .map(cursor -> Map.entry(getName(cursor), cursor.getEntry()));
     }
 
     TreeEntry findEntry(TreeEntry root, String path) {
@@ -138,24 +140,25 @@ final class TreeReader {
     private List<PathChange> compareChildren(PathChange directory) {
         // The map also pairs the entries of an imported tree that is not sorted.
         Map<String, PathChange> changes = new LinkedHashMap<>();
-        CanonicalTreeParser oldTree = openTree(directory.oldEntry());
-        CanonicalTreeParser newTree = openTree(directory.newEntry());
-        while (!oldTree.eof() || !newTree.eof()) {
-            int order = oldTree.eof() ? 1 : newTree.eof() ? -1 : oldTree.pathCompare(newTree);
-            if (order != 0 || !oldTree.idEqual(newTree) || oldTree.getEntryRawMode() != newTree.getEntryRawMode()) {
+        TreeCursor oldTree = openTree(directory.oldEntry());
+        TreeCursor newTree = openTree(directory.newEntry());
+        while (oldTree.hasEntry() || newTree.hasEntry()) {
+            boolean isSame = oldTree.hasSameEntry(newTree);
+            int order = isSame ? 0 : oldTree.compareName(newTree);
+            if (!isSame) {
                 String path = TreePaths.joinPath(directory.newPath(), getName(order < 0 ? oldTree : newTree));
                 PathChange change = new PathChange(
                         path,
-                        order <= 0 ? getEntry(oldTree) : TreeEntry.ABSENT,
-                        order >= 0 ? getEntry(newTree) : TreeEntry.ABSENT);
+                        order <= 0 ? oldTree.getEntry() : TreeEntry.ABSENT,
+                        order >= 0 ? newTree.getEntry() : TreeEntry.ABSENT);
                 changes.merge(change.isDirectory() ? path + "/" : path, change, TreeReader::pairChanges);
                 reader.reserveWorkingMemory((long) changes.size() * change.getSizeBytes());
             }
             if (order <= 0) {
-                oldTree.next(1);
+                oldTree.advance();
             }
             if (order >= 0) {
-                newTree.next(1);
+                newTree.advance();
             }
         }
         return changes.values().stream()
@@ -170,20 +173,14 @@ final class TreeReader {
                 (first.isDeletion() ? second : first).newEntry());
     }
 
-    private CanonicalTreeParser openTree(TreeEntry tree) {
-        CanonicalTreeParser parser = new CanonicalTreeParser();
-        if (tree.isTree()) {
-            parser.reset(reader.readContent(reader.getObject(tree.id())));
-        }
-        return parser;
+    private TreeCursor openTree(TreeEntry tree) {
+        return new TreeCursor(
+                tree.isTree() ? reader.readContent(reader.getObject(tree.id())) : new byte[0],
+                reader.getObjectFormat());
     }
 
-    private static String getName(CanonicalTreeParser parser) {
-        return new String(parser.getEntryPathBuffer(), 0, parser.getEntryPathLength(), ISO_8859_1);
-    }
-
-    private static TreeEntry getEntry(CanonicalTreeParser parser) {
-        return new TreeEntry(parser.getEntryRawMode(), ObjectFormat.SHA_1.readId(parser.idBuffer(), parser.idOffset()));
+    private static String getName(TreeCursor cursor) {
+        return new String(cursor.getName(), ISO_8859_1);
     }
 
     /** {@code needsExpansion} holds for a directory whose children are not in the queue yet. */

@@ -23,6 +23,7 @@ final class FetchArguments {
     private static final String AGENT_PREFIX = "agent=";
 
     private final Supplier<Grant> grantSupplier;
+    private final ClientFormat clientFormat;
     private final Set<String> flags = new HashSet<>();
     private final List<ObjectId> wants = new ArrayList<>();
     private final List<ObjectId> shallowIds = new ArrayList<>();
@@ -32,7 +33,8 @@ final class FetchArguments {
     private String agent = "";
     private OptionalLong sinceEpochSeconds = OptionalLong.empty();
 
-    FetchArguments(Supplier<Grant> grantSupplier) {
+    FetchArguments(Supplier<Grant> grantSupplier, ClientFormat clientFormat) {
+        this.clientFormat = clientFormat;
         this.grantSupplier = grantSupplier;
     }
 
@@ -40,7 +42,7 @@ final class FetchArguments {
         String argument = ProtocolLines.getArgument(line);
         switch (ProtocolLines.getKeyword(line)) {
             case "want" -> parseWant(argument);
-            case "shallow" -> shallowIds.add(ProtocolLines.parseObjectId(argument));
+            case "shallow" -> shallowIds.add(clientFormat.parseId(argument));
             case "deepen" -> depth = (int) ProtocolLines.parseNumber("deepen", argument, 1, Integer.MAX_VALUE);
             case "deepen-since" ->
                 sinceEpochSeconds =
@@ -55,6 +57,7 @@ final class FetchArguments {
 
     /** Takes a capability with a value: from the first want in protocol v0, and from before the arguments in v2. */
     void parseCapability(String capability) {
+        clientFormat.parseCapability(capability);
         if (capability.startsWith(AGENT_PREFIX)) {
             agent = capability.substring(AGENT_PREFIX.length());
         }
@@ -92,7 +95,7 @@ final class FetchArguments {
     }
 
     private void parseWant(String argument) {
-        wants.add(ProtocolLines.parseObjectId(ProtocolLines.getKeyword(argument)));
+        wants.add(clientFormat.parseId(ProtocolLines.getKeyword(argument)));
         if (wants.size() == 1) {
             flags.addAll(ProtocolLines.parseCapabilities(ProtocolLines.getArgument(argument)));
             flags.forEach(this::parseCapability);

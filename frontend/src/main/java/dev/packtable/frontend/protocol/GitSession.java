@@ -9,6 +9,7 @@ import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */
 public final class GitSession implements AutoCloseable {
-    static final String COMMON_CAPABILITIES = "object-format=sha1 agent=packtable";
 
     private final GitProtocol protocol;
     private final ActiveRequest request;
@@ -54,13 +54,7 @@ public final class GitSession implements AutoCloseable {
     public void writeAdvertisement() throws IOException {
         permit.admitNewCommand(call.service() == GitService.RECEIVE_PACK ? Workload.PUSH : Workload.SMALL);
         if (call.isVersion2()) {
-            // Capabilities say nothing of the repository, so only the decision to ask for credentials needs a read.
-            if (!grant.allows(Permission.READ, call.repositoryName())) {
-                openRepository(Workload.SMALL);
-            } else if (permit.mayHaveRepositoryLimit()) {
-                openIfFound();
-            }
-            UploadPackV2.writeCapabilities(writer);
+            UploadPackV2.writeCapabilities(writer, readObjectFormat());
         } else {
             Repository repository = openForListing();
             if (call.isStateless()) {
@@ -121,12 +115,16 @@ public final class GitSession implements AutoCloseable {
         return protocol.getAccess().openListable(grant, call.repositoryName());
     }
 
-    /** Applies the repository's rate limit. The command that follows reports a missing repository. */
-    private void openIfFound() {
+    /** A missing repository in the grant's scope is reported by the command that follows. */
+    private ObjectFormat readObjectFormat() {
+        boolean isInScope = grant.allows(Permission.READ, call.repositoryName());
         try {
-            openRepository(Workload.SMALL);
-        } catch (RepositoryNotFoundException _) {
-            // A rate limit of another repository must not change this answer.
+            return openRepository(Workload.SMALL).getObjectFormat();
+        } catch (RepositoryNotFoundException e) {
+            if (!isInScope) {
+                throw e;
+            }
+            return ObjectFormat.SHA_1;
         }
     }
 

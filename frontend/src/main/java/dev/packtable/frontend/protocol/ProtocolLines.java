@@ -1,8 +1,6 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.ObjectFormat;
-import dev.packtable.store.ObjectId;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -28,13 +26,6 @@ final class ProtocolLines {
         return spaceIndex < 0 ? "" : line.substring(spaceIndex + 1);
     }
 
-    static ObjectId parseObjectId(String text) {
-        if (!ObjectFormat.SHA_1.isId(text)) {
-            throw createSyntaxError("invalid object ID", text);
-        }
-        return ObjectId.fromString(text);
-    }
-
     static long parseNumber(String name, String text, long min, long max) {
         long value = DECIMAL.matcher(text).matches() ? Long.parseLong(text) : -1;
         if (value < min || value > max) {
@@ -45,15 +36,7 @@ final class ProtocolLines {
 
     /** Parses the capability list of protocol v0. */
     static Set<String> parseCapabilities(String text) {
-        Set<String> capabilities = new HashSet<>(Arrays.asList(text.split(" ", 64)));
-        capabilities.forEach(ProtocolLines::checkObjectFormat);
-        return capabilities;
-    }
-
-    static void checkObjectFormat(String capability) {
-        if (capability.startsWith("object-format=") && !capability.equals("object-format=sha1")) {
-            throw createSyntaxError("unsupported capability", capability);
-        }
+        return new HashSet<>(Arrays.asList(text.split(" ", 64)));
     }
 
     static InvalidRequestException createSyntaxError(String description, String input) {

@@ -20,6 +20,7 @@ final class PushArguments {
 
     private final List<RefCommand> commands = new ArrayList<>();
     private final List<String> options = new ArrayList<>();
+    private final ClientFormat clientFormat = new ClientFormat();
     private Set<String> capabilities = Set.of();
     private int optionBytes;
 
@@ -56,6 +57,10 @@ final class PushArguments {
         return capabilities;
     }
 
+    ClientFormat getClientFormat() {
+        return clientFormat;
+    }
+
     boolean hasPack() {
         return !commands.stream().allMatch(RefCommand::isDelete);
     }
@@ -64,13 +69,13 @@ final class PushArguments {
         int nulIndex = line.indexOf('\0');
         if (nulIndex >= 0 && commands.isEmpty()) {
             capabilities = ProtocolLines.parseCapabilities(line.substring(nulIndex + 1));
+            capabilities.forEach(clientFormat::parseCapability);
         }
         String[] fields = (nulIndex < 0 ? line : line.substring(0, nulIndex)).split(" ", 3);
         if (fields.length < 3 || line.length() > MAX_COMMAND_LENGTH) {
             throw ProtocolLines.createSyntaxError("expected old ID, new ID and ref name, not", line);
         }
-        commands.add(new RefCommand(
-                fields[2], ProtocolLines.parseObjectId(fields[0]), ProtocolLines.parseObjectId(fields[1])));
+        commands.add(new RefCommand(fields[2], clientFormat.parseId(fields[0]), clientFormat.parseId(fields[1])));
     }
 
     private void addOption(String option) {

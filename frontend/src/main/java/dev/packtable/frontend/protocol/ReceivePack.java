@@ -27,8 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class ReceivePack {
     static final RefFormat REF_FORMAT = new RefFormat.Version0(
             GitService.RECEIVE_PACK,
-            "report-status report-status-v2 delete-refs side-band-64k quiet atomic ofs-delta push-options "
-                    + GitSession.COMMON_CAPABILITIES);
+            "report-status report-status-v2 delete-refs side-band-64k quiet atomic ofs-delta push-options");
 
     private final GitSession session;
     private final PushAuthorizer authorizer;
@@ -90,6 +89,7 @@ final class ReceivePack {
         LatestProgress progress = new LatestProgress("Processing the push");
         try (var _ = session.startHeartbeat(() -> writeProgress(progress.getReport()))) {
             Repository repository = session.openRepository(Workload.PUSH);
+            arguments.getClientFormat().checkAgainst(repository);
             boolean isAtomic = arguments.getCapabilities().contains("atomic");
             InputStream pack = arguments.hasPack() ? session.openPack() : null;
             PushRequest request = authorizer.createRequest(

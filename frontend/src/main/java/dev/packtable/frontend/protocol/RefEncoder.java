@@ -3,6 +3,7 @@ package dev.packtable.frontend.protocol;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.frontend.access.VisibleRefs;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RawRef;
 import dev.packtable.store.Ref;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one ref listing as pkt-lines, in bounded memory. Not thread-safe. */
 final class RefEncoder {
     private static final int MAX_PART_BYTES = 64 << 10;
-    private static final int ID_LENGTH = Constants.OBJECT_ID_STRING_LENGTH;
 
     /** The two ASCII digits of each byte, big-endian. */
     private static final int[] HEX_DIGIT_PAIRS = IntStream.range(0, 256)
@@ -43,6 +43,7 @@ final class RefEncoder {
     private record BlockKey(Object block, PeeledStyle style) {}
 
     private final VisibleRefs refs;
+    private final ObjectFormat objectFormat;
     private final ListingCache cache;
     private final PartConsumer consumer;
     private ByteBuffer buffer = ByteBuffer.allocate(2 << 10);
@@ -55,6 +56,7 @@ final class RefEncoder {
 
     RefEncoder(VisibleRefs refs, ListingCache cache, PartConsumer consumer) {
         this.refs = refs;
+        objectFormat = refs.getObjectFormat();
         this.cache = cache;
         this.consumer = consumer;
     }
@@ -69,7 +71,8 @@ final class RefEncoder {
 
     private void encodeVersion0(RefFormat.Version0 format) throws IOException {
         boolean isFetch = format.service() == GitService.UPLOAD_PACK;
-        pendingCapabilities = "\0" + format.capabilities();
+        pendingCapabilities =
+                "\0" + format.capabilities() + " " + ClientFormat.formatCapability(objectFormat) + " agent=packtable";
         Optional<Ref> head = isFetch ? refs.findRef(refs.getHeadTarget()) : Optional.empty();
         if (head.isPresent()) {
             appendLine(
@@ -79,7 +82,7 @@ final class RefEncoder {
         }
         refs.scanAdvertisedRefs(new LineWriter(isFetch ? PeeledStyle.SECOND_LINE : PeeledStyle.OMITTED));
         if (!pendingCapabilities.isEmpty()) {
-            appendLine(ObjectId.zeroId(), "capabilities^{}" + pendingCapabilities);
+            appendLine(objectFormat.getZeroId(), "capabilities^{}" + pendingCapabilities);
         }
     }
 
@@ -112,10 +115,10 @@ final class RefEncoder {
     /** Appends the ID at {@code idOffset}, the name, {@code suffix}, and the ID at {@code suffixIdOffset} if there is one. */
     private void appendRef(RawRef ref, int idOffset, String suffix, int suffixIdOffset) throws IOException {
         int length = PacketWriter.HEADER_BYTES
-                + ID_LENGTH
+                + objectFormat.getHexLength()
                 + ref.getNameLength()
                 + suffix.length()
-                + (suffixIdOffset == RawRef.NO_PEELED_ID ? 0 : ID_LENGTH)
+                + (suffixIdOffset == RawRef.NO_PEELED_ID ? 0 : objectFormat.getHexLength())
                 + 2;
         reserveLine(length);
         buffer.putInt(PacketWriter.encodeLength(length));
@@ -141,7 +144,7 @@ final class RefEncoder {
     }
 
     private void appendId(byte[] array, int offset) {
-        for (int i = offset; i < offset + Constants.OBJECT_ID_LENGTH; i += 2) {
+        for (int i = offset; i < offset + objectFormat.getIdLength(); i += 2) {
             buffer.putInt(HEX_DIGIT_PAIRS[array[i] & 0xff] << 16 | HEX_DIGIT_PAIRS[array[i + 1] & 0xff]);
         }
     }

@@ -15,11 +15,12 @@ final class UploadPackV0 {
     private static final String CAPABILITIES =
             "multi_ack multi_ack_detailed thin-pack side-band side-band-64k ofs-delta"
                     + " shallow deepen-since deepen-not deepen-relative no-progress include-tag filter"
-                    + " allow-tip-sha1-in-want allow-reachable-sha1-in-want " + GitSession.COMMON_CAPABILITIES;
+                    + " allow-tip-sha1-in-want allow-reachable-sha1-in-want";
 
     private final GitSession session;
     private final PacketReader reader;
     private final PacketWriter writer;
+    private final ClientFormat clientFormat = new ClientFormat();
     private final FetchArguments arguments;
     private final LinkedHashSet<ObjectId> commonIds = new LinkedHashSet<>();
 
@@ -30,7 +31,7 @@ final class UploadPackV0 {
         this.session = session;
         this.reader = session.createReader();
         this.writer = session.getWriter();
-        this.arguments = new FetchArguments(session::getGrant);
+        this.arguments = new FetchArguments(session::getGrant, clientFormat);
     }
 
     static RefFormat getRefFormat(boolean isStateless) {
@@ -47,6 +48,7 @@ final class UploadPackV0 {
         reader.requireFlush();
         session.getRequest().setKind("negotiate");
         Repository repository = session.openForFetch(arguments.getWants());
+        clientFormat.checkAgainst(repository);
         if (arguments.isDeepening()) {
             ShallowUpdate update = repository.computeShallowUpdate(arguments.createRequest(repository, List.of()));
             isUnshallowing = !update.unshallowIds().isEmpty();
@@ -77,7 +79,7 @@ final class UploadPackV0 {
         List<ObjectId> haves = new ArrayList<>();
         String line = reader.readLine();
         for (; line != null && line.startsWith("have "); line = reader.readLine()) {
-            haves.add(ProtocolLines.parseObjectId(ProtocolLines.getArgument(line)));
+            haves.add(clientFormat.parseId(ProtocolLines.getArgument(line)));
         }
         if (line != null && !line.equals("done")) {
             throw ProtocolLines.createSyntaxError("expected have or done, not", line);

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.store.FetchRequest;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
@@ -12,17 +13,13 @@ import java.util.Set;
 /** One command of protocol v2. See gitprotocol-v2(5). */
 final class UploadPackV2 {
     private static final List<String> CAPABILITIES = List.of(
-            "version 2",
-            "agent=packtable",
-            "ls-refs=unborn",
-            "fetch=shallow wait-for-done filter",
-            "server-option",
-            "object-format=sha1");
+            "version 2", "agent=packtable", "ls-refs=unborn", "fetch=shallow wait-for-done filter", "server-option");
     private static final String COMMAND_PREFIX = "command=";
 
     private final GitSession session;
     private final PacketReader reader;
     private final PacketWriter writer;
+    private final ClientFormat clientFormat = new ClientFormat();
     private final FetchArguments arguments;
     private final List<ObjectId> haves = new ArrayList<>();
 
@@ -30,13 +27,14 @@ final class UploadPackV2 {
         this.session = session;
         this.reader = session.createReader();
         this.writer = session.getWriter();
-        this.arguments = new FetchArguments(session::getGrant);
+        this.arguments = new FetchArguments(session::getGrant, clientFormat);
     }
 
-    static void writeCapabilities(PacketWriter writer) throws IOException {
+    static void writeCapabilities(PacketWriter writer, ObjectFormat format) throws IOException {
         for (String capability : CAPABILITIES) {
             writer.writeLine(capability);
         }
+        writer.writeLine(ClientFormat.formatCapability(format));
         writer.writeFlushPacket();
     }
 
@@ -48,7 +46,7 @@ final class UploadPackV2 {
         }
         String command = "";
         for (; line != null; line = reader.readLine()) {
-            ProtocolLines.checkObjectFormat(line);
+
             if (line.startsWith(COMMAND_PREFIX)) {
                 command = line.substring(COMMAND_PREFIX.length());
             } else {
@@ -66,7 +64,9 @@ final class UploadPackV2 {
     private void serveLsRefs() throws IOException {
         session.getRequest().setKind("ls_refs");
         RefFormat format = RefFormat.Version2.parse(reader);
-        session.writeRefs(session.openForListing(), format);
+        Repository repository = session.openForListing();
+        clientFormat.checkAgainst(repository);
+        session.writeRefs(repository, format);
     }
 
     private void serveFetch() throws IOException {
@@ -78,6 +78,7 @@ final class UploadPackV2 {
             return;
         }
         Repository repository = session.openForFetch(arguments.getWants());
+        clientFormat.checkAgainst(repository);
         boolean isNegotiating = isWaitingForDone || (!isDone && !haves.isEmpty());
         if (!isNegotiating || acknowledgeHaves(repository, isWaitingForDone)) {
             session.discardAdvertised();
@@ -87,7 +88,7 @@ final class UploadPackV2 {
 
     private void parseFetchArgument(String line) {
         if (line.startsWith("have ")) {
-            haves.add(ProtocolLines.parseObjectId(ProtocolLines.getArgument(line)));
+            haves.add(clientFormat.parseId(ProtocolLines.getArgument(line)));
         } else {
             arguments.parseLine(line);
         }

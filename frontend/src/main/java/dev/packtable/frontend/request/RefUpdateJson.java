@@ -32,9 +32,18 @@ public record RefUpdateJson(
                 parseId(newId, "new_id"));
     }
 
+    /** Throws unless {@code id}, the result of {@link #parseId}, has the length of {@code format}. */
+    public static void checkFormat(ObjectId id, ObjectFormat format, String fieldName) {
+        if (id.getFormat() != format) {
+            throw new InvalidRequestException(fieldName + " must be " + format.getHexLength()
+                    + " hexadecimal digits, because the repository's object format is " + format.getName());
+        }
+    }
+
     public static ObjectId parseId(@Nullable String text, String fieldName) {
-        if (text == null || !ObjectFormat.SHA_1.isId(text)) {
-            throw new InvalidRequestException(fieldName + " must be 40 hexadecimal digits, all zero for an absent ref");
+        if (text == null || !ObjectId.isId(text)) {
+            throw new InvalidRequestException(fieldName
+                    + " must be 40 hexadecimal digits, or 64 in a sha256 repository, all zero for an absent ref");
         }
         return ObjectId.fromString(text);
     }

@@ -1,6 +1,7 @@
 package dev.packtable.store.format;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.RequestMemory;
@@ -11,7 +12,7 @@ import org.eclipse.jgit.util.SystemReader;
 import org.eclipse.jgit.util.sha1.SHA1;
 import org.eclipse.jgit.util.sha1.Sha1CollisionException;
 
-/** Finds the traces of a SHA-1 collision attack. It takes about 7 times as long as {@link ObjectHasher#SHA_1}. */
+/** Finds the traces of a SHA-1 collision attack. It takes about 7 times as long as {@link ObjectHasher.DEFAULT}. */
 public final class CollisionDetector {
     static {
         // JGit would otherwise run the git binary to find the host's configuration, which can turn detection off.
@@ -31,7 +32,7 @@ public final class CollisionDetector {
 
     private static byte[] computeDigest(int type, ByteBuffer content) {
         SHA1 digest = SHA1.newInstance().setDetectCollision(true);
-        digest.update(ObjectHasher.encodeHeader(type, content));
+        digest.update(ObjectFormat.encodeHeader(type, content.remaining()));
         for (int offset = content.position(); offset < content.limit(); offset += RequestMemory.SMALL_BYTES) {
             RequestCancellation.checkCancelled();
             int length = Math.min(RequestMemory.SMALL_BYTES, content.limit() - offset);

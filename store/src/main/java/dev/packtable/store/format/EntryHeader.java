@@ -1,6 +1,5 @@
 package dev.packtable.store.format;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
@@ -9,6 +8,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
@@ -27,7 +27,7 @@ public record EntryHeader(
         int inflatedSize,
         long baseDistance,
         @Nullable ObjectId baseId) {
-    public static final int MAX_BYTES = 32;
+    public static final int MAX_BYTES = 40;
 
     private static final int CONTINUATION_BIT = 0x80;
     private static final int VALUE_MASK = 0x7f;
@@ -45,16 +45,16 @@ public record EntryHeader(
     }
 
     /** Parses the header whose bytes {@code input} supplies. Only the low 8 bits of each value count. */
-    public static EntryHeader parse(IntSupplier input) {
+    public static EntryHeader parse(IntSupplier input, ObjectFormat format) {
         int first = input.getAsInt();
-        int typeCode = (first >> 4) & 7;
+        int typeCode = parseTypeCode(first);
         long size = (first & 15) | ((first & CONTINUATION_BIT) == 0 ? 0 : readVarint(input) << 4);
         int inflatedSize = Limits.checkObjectSize(size, Limits.MAX_BLOB_BYTES);
         return switch (typeCode) {
             case OBJ_COMMIT, OBJ_TREE, OBJ_BLOB, OBJ_TAG -> ofWholeObject(typeCode, inflatedSize);
             case OBJ_OFS_DELTA -> ofOffsetDelta(inflatedSize, readDistance(input));
             case OBJ_REF_DELTA -> {
-                byte[] id = new byte[OBJECT_ID_LENGTH];
+                byte[] id = new byte[format.getIdLength()];
                 for (int i = 0; i < id.length; i++) {
                     id[i] = (byte) input.getAsInt();
                 }
@@ -62,6 +62,10 @@ public record EntryHeader(
             }
             default -> throw new InvalidRequestException("a pack entry has the unknown type " + typeCode);
         };
+    }
+
+    public static int parseTypeCode(int firstByte) {
+        return (firstByte >> 4) & 7;
     }
 
     static long readVarint(IntSupplier input) {
@@ -112,7 +116,8 @@ public record EntryHeader(
      * Appends to {@code output} the header of the delta at {@code offset} of {@code stored}, as an offset delta with
      * {@code baseDistance}. Returns the offset of that delta's payload.
      */
-    public static int rewriteAsOffsetDelta(byte[] stored, int offset, long baseDistance, ByteBuffer output) {
+    public static int rewriteAsOffsetDelta(
+            byte[] stored, int offset, long baseDistance, ObjectFormat format, ByteBuffer output) {
         int first = stored[offset++];
         output.put((byte) ((first & ~(7 << 4)) | (OBJ_OFS_DELTA << 4)));
         for (int last = first; (last & CONTINUATION_BIT) != 0; ) {
@@ -120,8 +125,8 @@ public record EntryHeader(
             output.put((byte) last);
         }
         writeDistance(output, baseDistance, 0);
-        if (((first >> 4) & 7) == OBJ_REF_DELTA) {
-            return offset + OBJECT_ID_LENGTH;
+        if (parseTypeCode(first) == OBJ_REF_DELTA) {
+            return offset + format.getIdLength();
         }
         while ((stored[offset] & CONTINUATION_BIT) != 0) {
             offset++;

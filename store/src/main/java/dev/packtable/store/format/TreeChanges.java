@@ -1,5 +1,6 @@
 package dev.packtable.store.format;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeCursor;
 import java.util.ArrayList;
@@ -14,9 +15,10 @@ public final class TreeChanges {
     private final List<TreeCursor> parents;
     private boolean isStarted;
 
-    public TreeChanges(byte[] tree, List<byte[]> parents) {
-        this.tree = new TreeCursor(tree);
-        this.parents = parents.stream().map(TreeCursor::new).toList();
+    public TreeChanges(byte[] tree, List<byte[]> parents, ObjectFormat format) {
+        this.tree = new TreeCursor(tree, format);
+        this.parents =
+                parents.stream().map(parent -> new TreeCursor(parent, format)).toList();
     }
 
     /** Moves to the next changed entry, and returns false if there is none. */

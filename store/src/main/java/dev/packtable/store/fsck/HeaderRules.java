@@ -16,8 +16,8 @@ public final class HeaderRules {
     private static final Set<String> TYPE_NAMES = Set.of("blob", "tree", "commit", "tag");
     private static final String MAX_DATE = Long.toString(Long.MAX_VALUE);
 
-    /** Git cannot parse a shorter tag, although its fsck has no message for one. */
-    private static final int MIN_TAG_BYTES = 64;
+    /** Git cannot parse a tag with fewer bytes beside the ID of its target, although its fsck has no message for one. */
+    private static final int MIN_TAG_BYTES = 24;
 
     /** Any time zone is harmless, and so is anything that follows the address without a space. */
     private static final Pattern IDENTITY = Pattern.compile("[^<>]*+(?<= )<[^<>]*+>(?:(?! )| [ \\t]*+(0|[1-9]\\d*+) )");
@@ -32,20 +32,22 @@ public final class HeaderRules {
             Map.entry(Pattern.compile("[^>]*+> [ \\t]*+0"), Defect.ZERO_PADDED_DATE));
 
     private final String text;
+    private final ObjectFormat format;
     private final Consumer<Defect> defects;
     private int offset;
 
-    private HeaderRules(byte[] object, Consumer<Defect> defects) {
+    private HeaderRules(byte[] object, ObjectFormat format, Consumer<Defect> defects) {
         text = new String(object, ISO_8859_1);
+        this.format = format;
         this.defects = defects;
     }
 
-    public static void checkCommit(byte[] commit, Consumer<Defect> defects) {
-        new HeaderRules(commit, defects).checkCommitHeaders();
+    public static void checkCommit(byte[] commit, ObjectFormat format, Consumer<Defect> defects) {
+        new HeaderRules(commit, format, defects).checkCommitHeaders();
     }
 
-    public static void checkTag(byte[] tag, Consumer<Defect> defects) {
-        new HeaderRules(tag, defects).checkTagHeaders();
+    public static void checkTag(byte[] tag, ObjectFormat format, Consumer<Defect> defects) {
+        new HeaderRules(tag, format, defects).checkTagHeaders();
     }
 
     private void checkCommitHeaders() {
@@ -54,9 +56,9 @@ public final class HeaderRules {
         }
         String tree = readHeader("tree ");
         require(tree != null, Defect.MISSING_TREE);
-        require(tree == null || ObjectFormat.SHA_1.isId(tree), Defect.BAD_TREE_SHA1);
+        require(tree == null || format.isId(tree), Defect.BAD_TREE_SHA1);
         for (String parent = readHeader("parent "); parent != null; parent = readHeader("parent ")) {
-            require(ObjectFormat.SHA_1.isId(parent), Defect.BAD_PARENT_SHA1);
+            require(format.isId(parent), Defect.BAD_PARENT_SHA1);
         }
         require(offset < text.length(), Defect.TRUNCATED_OBJECT);
         require(checkIdentity("author "), Defect.MISSING_AUTHOR);
@@ -70,12 +72,14 @@ public final class HeaderRules {
         checkTermination();
         String target = readHeader("object ");
         require(target != null, Defect.MISSING_OBJECT);
-        require(target == null || ObjectFormat.SHA_1.isId(target), Defect.BAD_OBJECT_SHA1);
+        require(target == null || format.isId(target), Defect.BAD_OBJECT_SHA1);
         String type = readHeader("type ");
         require(type != null, Defect.MISSING_TYPE_ENTRY);
         require(type == null || TYPE_NAMES.contains(type), Defect.BAD_TYPE);
         require(readHeader("tag ") != null, Defect.MISSING_TAG_ENTRY);
-        require(offset <= text.length() && text.length() >= MIN_TAG_BYTES, Defect.TRUNCATED_OBJECT);
+        require(
+                offset <= text.length() && text.length() >= format.getHexLength() + MIN_TAG_BYTES,
+                Defect.TRUNCATED_OBJECT);
         checkIdentity("tagger ");
     }
 

@@ -1,11 +1,11 @@
 package dev.packtable.store.fsck;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.FileMode.TYPE_FILE;
 import static org.eclipse.jgit.lib.FileMode.TYPE_MASK;
 import static org.eclipse.jgit.lib.FileMode.TYPE_TREE;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.support.Search;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,6 +22,11 @@ public final class TreeRules {
     private final IntArrayList nameStarts = new IntArrayList();
     private final IntArrayList nameEnds = new IntArrayList();
     private final IntArrayList types = new IntArrayList();
+    private final ObjectId zeroId;
+
+    public TreeRules(ObjectFormat format) {
+        zeroId = format.getZeroId();
+    }
 
     /** {@link ReservedName} has the checks that only a new entry needs. */
     public void checkTree(byte[] tree, Consumer<Defect> defects) {
@@ -29,7 +34,7 @@ public final class TreeRules {
         nameEnds.clear();
         types.clear();
         boolean isSortedAndUnique = true;
-        for (int offset = 0; offset < tree.length; offset = nameEnds.topInt() + 1 + OBJECT_ID_LENGTH) {
+        for (int offset = 0; offset < tree.length; offset = nameEnds.topInt() + 1 + zeroId.getLength()) {
             if (!parseEntry(tree, offset, defects)) {
                 defects.accept(Defect.BAD_TREE);
                 return;
@@ -47,7 +52,7 @@ public final class TreeRules {
 
     /** Appends the entry at {@code start} to the lists, or returns false if it is malformed. */
     private boolean parseEntry(byte[] tree, int start, Consumer<Defect> defects) {
-        int limit = tree.length - OBJECT_ID_LENGTH;
+        int limit = tree.length - zeroId.getLength();
         int offset = start;
         int mode = 0;
         for (; offset < limit && tree[offset] >= '0' && tree[offset] <= '7'; offset++) {
@@ -71,7 +76,7 @@ public final class TreeRules {
         } else if (nameLength > MAX_NAME_BYTES) {
             defects.accept(Defect.LARGE_PATHNAME);
         }
-        if (ObjectId.zeroId().compareTo(tree, offset + 1) == 0) {
+        if (zeroId.compareTo(tree, offset + 1) == 0) {
             defects.accept(Defect.NULL_SHA1);
         }
         nameStarts.add(nameStart);

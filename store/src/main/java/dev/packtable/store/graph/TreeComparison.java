@@ -123,6 +123,8 @@ final class TreeComparison {
     }
 
     private TreeCursor readTree(int number) {
-        return new TreeCursor(number == ABSENT ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)));
+        return new TreeCursor(
+                number == ABSENT ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)),
+                loader.getObjectFormat());
     }
 }

@@ -201,7 +201,7 @@ public final class TreeWalker {
     }
 
     private TreeCursor readTree(int number) {
-        return new TreeCursor(ScratchSpace.toArray(loader.readContent(number)));
+        return new TreeCursor(ScratchSpace.toArray(loader.readContent(number)), loader.getObjectFormat());
     }
 
     private static RoaringBitmap toBitmap(List<Integer> numbers) {

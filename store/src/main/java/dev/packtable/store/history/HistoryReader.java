@@ -107,7 +107,9 @@ final class HistoryReader {
             hasRecentSegments = true;
             loader.runRelocating(current -> current.loadRecentSegments(this::isReachable, HeaderExtent.ALL));
         }
-        return new TreeCursor(number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)));
+        return new TreeCursor(
+                number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)),
+                loader.getObjectFormat());
     }
 
     /** Adds what {@code commit} reaches to {@code closure}. */

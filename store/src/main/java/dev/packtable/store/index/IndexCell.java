@@ -1,7 +1,5 @@
 package dev.packtable.store.index;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.ObjectId;
@@ -23,7 +21,7 @@ public record IndexCell(WriteId writeId, NumberedObject object) {
     }
 
     static ByteString toRow(PoolId pool, ObjectId id) {
-        byte[] row = new byte[Long.BYTES + OBJECT_ID_LENGTH];
+        byte[] row = new byte[Long.BYTES + id.getLength()];
         id.copyRawTo(ByteBuffer.wrap(row).putLong(pool.value()));
         return UnsafeByteOperations.unsafeWrap(row);
     }

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.TreeCursor;
 import dev.packtable.store.format.ContentReader;
@@ -75,11 +76,12 @@ final class AdoptedObjectChecker {
             ObjectInfo info = loader.readInfo(number);
             byte[] content = reader.readBytes(number);
             Consumer<Defect> objectDefects = defects.forObject(info.type(), info.id());
+            ObjectFormat format = info.id().getFormat();
             switch (info.type()) {
-                case OBJ_COMMIT -> HeaderRules.checkCommit(content, objectDefects);
-                case OBJ_TAG -> HeaderRules.checkTag(content, objectDefects);
+                case OBJ_COMMIT -> HeaderRules.checkCommit(content, format, objectDefects);
+                case OBJ_TAG -> HeaderRules.checkTag(content, format, objectDefects);
                 default -> {
-                    new TreeRules().checkTree(content, objectDefects);
+                    new TreeRules(format).checkTree(content, objectDefects);
                     scanTree(content);
                 }
             }
@@ -88,7 +90,7 @@ final class AdoptedObjectChecker {
 
     private void scanTree(byte[] tree) {
         treeBytes.addAndGet(tree.length);
-        for (TreeCursor cursor = new TreeCursor(tree); cursor.hasEntry(); cursor.advance()) {
+        for (TreeCursor cursor = new TreeCursor(tree, loader.getObjectFormat()); cursor.hasEntry(); cursor.advance()) {
             if (!reservedEntries.findDefects(cursor).isEmpty()) {
                 hasDefectiveEntry = true;
             }

@@ -91,7 +91,7 @@ final class DeltaResolver {
         int batchSize = isParallel() ? ROOT_BATCH_SIZE : Math.max(1, rootCount);
         Parallel.forEachIndex(pack.getRuntime(), rootCount, batchSize, () -> {
             ContentReader reader = pack.createDepthFirstReader();
-            TreeRules rules = new TreeRules();
+            TreeRules rules = new TreeRules(pack.getObjectFormat());
             IntArrayList pending = new IntArrayList();
             return i -> {
                 pushRoot.accept(pending, i);
@@ -109,11 +109,13 @@ final class DeltaResolver {
             Limits.checkObjectSize(pack.getObjectSize(entry), Limits.MAX_NON_BLOB_BYTES);
         }
         ByteBuffer content = reader.read(entry);
-        ObjectId id = hasher.computeId(type, content);
+        ObjectId id = hasher.computeId(pack.getObjectFormat(), type, content);
         switch (type) {
             case OBJ_TREE -> rules.checkTree(ScratchSpace.toArray(content), defects.forObject(type, id));
-            case OBJ_COMMIT -> HeaderRules.checkCommit(ScratchSpace.toArray(content), defects.forObject(type, id));
-            case OBJ_TAG -> HeaderRules.checkTag(ScratchSpace.toArray(content), defects.forObject(type, id));
+            case OBJ_COMMIT ->
+                HeaderRules.checkCommit(ScratchSpace.toArray(content), id.getFormat(), defects.forObject(type, id));
+            case OBJ_TAG ->
+                HeaderRules.checkTag(ScratchSpace.toArray(content), id.getFormat(), defects.forObject(type, id));
             default -> {}
         }
         pack.setId(entry, id);

@@ -57,7 +57,8 @@ final class DuplicateChecker {
     }
 
     static InvalidRequestException createCollisionError(ObjectId id) {
-        return new InvalidRequestException("SHA-1 collision: two different objects have the ID " + id.name());
+        return new InvalidRequestException(
+                id.getFormat().getAlgorithm() + " collision: two different objects have the ID " + id.name());
     }
 
     /**
@@ -124,7 +125,8 @@ final class DuplicateChecker {
                 if (storedType == pack.getType(entry) && storedContent.equals(pushedReader.read(entry))) {
                     return true;
                 }
-                if (hasher.computeId(storedType, storedContent).equals(pack.getId(entry))) {
+                if (hasher.computeId(pack.getObjectFormat(), storedType, storedContent)
+                        .equals(pack.getId(entry))) {
                     throw createCollisionError(pack.getId(entry));
                 }
                 return false;

@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.graph.Graph;
@@ -35,12 +36,14 @@ record NewObjects(PackIndex packIndex, NumberedHistory history, SegmentContent c
                 && content.superseded().isEmpty();
     }
 
-    /** Duplicates need no such check, since they are equal to objects that have passed it. */
+    /** SHA-256 has no known attack. Duplicates need no such check, since they are equal to objects that have passed it. */
     void checkForCollisionAttacks() {
         SpooledPack pack = content.pack();
-        pack.forEachContent(
-                content.storedEntries()::get,
-                (object, entry) -> CollisionDetector.checkObject(pack.getType(entry), object));
+        if (pack.getObjectFormat() == ObjectFormat.SHA_1) {
+            pack.forEachContent(
+                    content.storedEntries()::get,
+                    (object, entry) -> CollisionDetector.checkObject(pack.getType(entry), object));
+        }
     }
 
     /** Returns the IDs of those of {@code numbers} that are among these objects. */

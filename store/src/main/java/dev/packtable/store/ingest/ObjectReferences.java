@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
@@ -33,6 +34,10 @@ final class ObjectReferences {
     ObjectReferences(PushSnapshot snapshot, PackIndex packIndex) {
         this.snapshot = snapshot;
         this.packIndex = packIndex;
+    }
+
+    ObjectFormat getObjectFormat() {
+        return packIndex.getPack().getObjectFormat();
     }
 
     int getHandle(ObjectId id, int expectedType) {

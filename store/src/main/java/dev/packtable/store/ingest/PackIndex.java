@@ -1,6 +1,5 @@
 package dev.packtable.store.ingest;
 
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.index.ObjectIndex;
@@ -54,7 +53,7 @@ final class PackIndex {
 
     /** Adds the empty tree, or returns false if the pack has it. No other call may overlap this one. */
     boolean tryAddEmptyTree() {
-        if (findEntry(ObjectFormat.SHA_1.getEmptyTreeId()) != NOT_FOUND) {
+        if (findEntry(pack.getObjectFormat().getEmptyTreeId()) != NOT_FOUND) {
             return false;
         }
         int entry = pack.getEntryCount();

@@ -1,7 +1,5 @@
 package dev.packtable.store.ingest;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -69,7 +67,7 @@ final class PackReader implements AutoCloseable {
     }
 
     void checkTrailer() {
-        for (int i = 0; i < OBJECT_ID_LENGTH; i++) {
+        for (int i = 0; i < receiver.getTrailerLength(); i++) {
             readByte();
         }
         if (!receiver.hasValidTrailer()

@@ -1,9 +1,8 @@
 package dev.packtable.store.ingest;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.support.Codecs;
@@ -23,7 +22,7 @@ final class PackReceiver {
     private final InputStream input;
     private final Consumer<ByteBuffer> spool;
     private final long maxPackBytes;
-    private final MessageDigest digest = Codecs.createDigest("SHA-1");
+    private final MessageDigest digest;
 
     /** The last bytes of the input, which are not in the digest because they may be the trailer. */
     private byte[] tail = {};
@@ -32,11 +31,17 @@ final class PackReceiver {
     private long receivedBytes;
 
     /** Continues after the {@code header} of a pack. */
-    PackReceiver(PackHeader header, InputStream input, Consumer<ByteBuffer> spool, long maxPackBytes) {
+    PackReceiver(
+            ObjectFormat format, PackHeader header, InputStream input, Consumer<ByteBuffer> spool, long maxPackBytes) {
         this.input = input;
         this.spool = spool;
         this.maxPackBytes = maxPackBytes;
+        digest = format.createDigest();
         digest.update(header.encode());
+    }
+
+    int getTrailerLength() {
+        return digest.getDigestLength();
     }
 
     /** Returns from {@code minBytes} to {@code maxBytes} of input, or fewer if it pauses. Only its end gives none. */
@@ -52,7 +57,7 @@ final class PackReceiver {
             length += readBytes;
         }
         receivedBytes += length;
-        if (receivedBytes - OBJECT_ID_LENGTH > maxPackBytes) {
+        if (receivedBytes - getTrailerLength() > maxPackBytes) {
             throw new PushTooLargeException("the pack exceeds the limit of " + maxPackBytes + " bytes");
         }
         ByteBuffer bytes = ByteBuffer.wrap(block, 0, length);
@@ -72,7 +77,7 @@ final class PackReceiver {
 
     private void updateChecksum(ByteBuffer bytes) {
         ByteString unhashed = UnsafeByteOperations.unsafeWrap(tail).concat(UnsafeByteOperations.unsafeWrap(bytes));
-        int tailOffset = Math.max(0, unhashed.size() - OBJECT_ID_LENGTH);
+        int tailOffset = Math.max(0, unhashed.size() - getTrailerLength());
         unhashed.substring(0, tailOffset).asReadOnlyByteBufferList().forEach(digest::update);
         tail = unhashed.substring(tailOffset).toByteArray();
         hasValidTrailer = Arrays.equals(tail, Codecs.peekDigest(digest));

@@ -48,7 +48,8 @@ final class PackScanner {
      */
     static DeltaChildren scanEntries(PackHeader header, InputStream stream, SpooledPack pack, long maxPackBytes)
             throws IOException {
-        PackReceiver receiver = new PackReceiver(header, stream, pack.getSpool()::append, maxPackBytes);
+        PackReceiver receiver =
+                new PackReceiver(pack.getObjectFormat(), header, stream, pack.getSpool()::append, maxPackBytes);
         try (Spool records = pack.getSpool().createSibling()) {
             PackScanner scanner = new PackScanner(pack, records);
             try (PackReader input = new PackReader(
@@ -69,7 +70,7 @@ final class PackScanner {
 
     private void scanEntry(PackReader input) {
         long entryOffset = input.getOffset();
-        EntryHeader header = EntryHeader.parse(input::readByte);
+        EntryHeader header = EntryHeader.parse(input::readByte, pack.getObjectFormat());
         int headerLength = (int) (input.getOffset() - entryOffset);
         ZlibStream payload = RequestCpu.compute(header.inflatedSize(), () -> readPayload(input, header));
         int payloadLength = Limits.checkObjectSize(payload.deflatedSize(), MAX_PAYLOAD_BYTES);
@@ -113,7 +114,8 @@ final class PackScanner {
         int headerLength = record.getInt();
         int payloadLength = record.getInt();
         long entryOffset = entryOffsets.get(entry);
-        EntryHeader header = EntryHeader.parse(pack.getSpool().slice(entryOffset, headerLength)::get);
+        EntryHeader header =
+                EntryHeader.parse(pack.getSpool().slice(entryOffset, headerLength)::get, pack.getObjectFormat());
         pack.setPayload(entry, entryOffset + headerLength, payloadLength, header.inflatedSize(), record.getInt());
         entryOffsets.put(entry + 1, entryOffset + headerLength + payloadLength);
         recordBase(entry, header, entryOffsets, children);

@@ -48,7 +48,7 @@ final class PoolScan {
                     localIndexes.size(),
                     CHUNK_BATCH_SIZE,
                     (start, end) -> chunkStore.readOnce(localIndexes.subList(start, end)).stream()
-                            .flatMap(ObjectInfo::parseAll)
+                            .flatMap(localIndex -> ObjectInfo.parseAll(localIndex, loader.getObjectFormat()))
                             .forEach(object -> {
                                 int entry = packIndex.findEntry(object.id());
                                 if (entry != PackIndex.NOT_FOUND && live.contains(object.number())) {

@@ -68,7 +68,9 @@ final class PreviousTrees {
         }
         remainingBytes -= pack.getObjectSize(entry);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        for (TreeCursor cursor = new TreeCursor(reader.readBytes(entry)); cursor.hasEntry(); cursor.advance()) {
+        for (TreeCursor cursor = new TreeCursor(reader.readBytes(entry), pack.getObjectFormat());
+                cursor.hasEntry();
+                cursor.advance()) {
             int child = cursor.isGitlink() ? PackIndex.NOT_FOUND : packIndex.findEntry(cursor.getId());
             ObjectId childId = child == PackIndex.NOT_FOUND
                     ? cursor.getId()
@@ -81,7 +83,7 @@ final class PreviousTrees {
             return Optional.empty();
         }
         byte[] tree = output.toByteArray();
-        ObjectId id = ObjectHasher.SHA_1.computeId(OBJ_TREE, ByteBuffer.wrap(tree));
+        ObjectId id = ObjectHasher.DEFAULT.computeId(pack.getObjectFormat(), OBJ_TREE, ByteBuffer.wrap(tree));
         treesById.put(id, tree);
         return Optional.of(id);
     }

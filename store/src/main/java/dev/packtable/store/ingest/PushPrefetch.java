@@ -46,7 +46,7 @@ record PushPrefetch(Set<ObjectId> mergedIds, boolean hasWholeFileInWholeTree) {
         ContentReader reader = pack.createReader();
         Set<ObjectId> parentIds = new HashSet<>();
         listEntries(pack, OBJ_COMMIT)
-                .forEach(commit -> PushedNode.listParentIds(reader.readBytes(commit))
+                .forEach(commit -> PushedNode.listParentIds(reader.readBytes(commit), pack.getObjectFormat())
                         .limit(MAX_PARENT_COUNT)
                         .forEach(parentIds::add));
         listEntries(pack, OBJ_COMMIT).mapToObj(pack::getId).forEach(parentIds::remove);
@@ -55,7 +55,9 @@ record PushPrefetch(Set<ObjectId> mergedIds, boolean hasWholeFileInWholeTree) {
         return new PushPrefetch(
                 parentIds.size() > 1 ? parentIds : Set.of(),
                 !blobIds.isEmpty()
-                        && listEntries(pack, OBJ_TREE).anyMatch(tree -> listsAny(reader.readBytes(tree), blobIds)));
+                        && listEntries(pack, OBJ_TREE)
+                                .anyMatch(tree -> listsAny(
+                                        new TreeCursor(reader.readBytes(tree), pack.getObjectFormat()), blobIds)));
     }
 
     boolean needsTrees() {
@@ -94,8 +96,8 @@ record PushPrefetch(Set<ObjectId> mergedIds, boolean hasWholeFileInWholeTree) {
         return IntStream.range(0, pack.getEntryCount()).filter(entry -> pack.getType(entry) == type);
     }
 
-    private static boolean listsAny(byte[] tree, Set<ObjectId> ids) {
-        for (TreeCursor cursor = new TreeCursor(tree); cursor.hasEntry(); cursor.advance()) {
+    private static boolean listsAny(TreeCursor cursor, Set<ObjectId> ids) {
+        for (; cursor.hasEntry(); cursor.advance()) {
             if (ids.contains(cursor.getId())) {
                 return true;
             }

@@ -20,10 +20,6 @@ final class PushedNode {
     private static final byte[] AUTHOR_PREFIX = "author ".getBytes(US_ASCII);
     private static final byte[] COMMITTER_PREFIX = "committer ".getBytes(US_ASCII);
 
-    private static final int ID_LINE_BYTES = Constants.OBJECT_ID_STRING_LENGTH + 1;
-    private static final int FIRST_PARENT_OFFSET = "tree ".length() + ID_LINE_BYTES;
-    private static final int PARENT_LINE_BYTES = PARENT_PREFIX.length + ID_LINE_BYTES;
-
     final int handle;
     final int type;
 
@@ -55,39 +51,40 @@ final class PushedNode {
 
     /** Parses a commit that has passed the fsck rules. */
     static PushedNode parseCommit(int entry, byte[] commit, ObjectReferences references) {
-        int tree = references.getHandle(ObjectFormat.SHA_1.parseId(commit, "tree ".length()), OBJ_TREE);
-        int[] parents = listParentIds(commit)
+        ObjectFormat format = references.getObjectFormat();
+        int tree = references.getHandle(format.parseId(commit, "tree ".length()), OBJ_TREE);
+        int[] parents = listParentIds(commit, format)
                 .mapToInt(id -> references.getHandle(id, OBJ_COMMIT))
                 .toArray();
         return new PushedNode(
-                entry,
-                OBJ_COMMIT,
-                tree,
-                parents,
-                parseTime(commit, FIRST_PARENT_OFFSET + parents.length * PARENT_LINE_BYTES));
+                entry, OBJ_COMMIT, tree, parents, parseTime(commit, getParentOffset(parents.length, format)));
     }
 
     /** {@code commit} must have passed the fsck rules. */
-    static Stream<ObjectId> listParentIds(byte[] commit) {
-        return IntStream.iterate(
-                        FIRST_PARENT_OFFSET,
-                        offset -> RawParseUtils.match(commit, offset, PARENT_PREFIX) >= 0,
-                        offset -> offset + PARENT_LINE_BYTES)
-                .mapToObj(offset -> ObjectFormat.SHA_1.parseId(commit, offset + PARENT_PREFIX.length));
+    static Stream<ObjectId> listParentIds(byte[] commit, ObjectFormat format) {
+        return IntStream.iterate(0, index -> index + 1)
+                .map(index -> getParentOffset(index, format))
+                .takeWhile(offset -> RawParseUtils.match(commit, offset, PARENT_PREFIX) >= 0)
+                .mapToObj(offset -> format.parseId(commit, offset + PARENT_PREFIX.length));
     }
 
     /** Parses a tag that has passed the fsck rules. */
     static PushedNode parseTag(int entry, byte[] tag, ObjectReferences references) {
-        int typeOffset = "object ".length() + ID_LINE_BYTES + "type ".length();
+        ObjectFormat format = references.getObjectFormat();
+        int typeOffset = "object ".length() + format.getHexLength() + "\ntype ".length();
         int targetType = IntStream.of(OBJ_COMMIT, OBJ_TREE, OBJ_BLOB, OBJ_TAG)
                 .filter(type ->
                         RawParseUtils.match(tag, typeOffset, (Constants.typeString(type) + '\n').getBytes(US_ASCII))
                                 >= 0)
                 .findFirst()
                 .orElseThrow();
-        int target = references.getHandle(ObjectFormat.SHA_1.parseId(tag, "object ".length()), targetType);
+        int target = references.getHandle(format.parseId(tag, "object ".length()), targetType);
         boolean hasNode = targetType == OBJ_COMMIT || targetType == OBJ_TAG;
         return new PushedNode(entry, OBJ_TAG, target, hasNode ? new int[] {target} : NO_HANDLES, 0);
+    }
+
+    private static int getParentOffset(int parentIndex, ObjectFormat format) {
+        return "tree ".length() + parentIndex * PARENT_PREFIX.length + (parentIndex + 1) * (format.getHexLength() + 1);
     }
 
     /** Reads the number after the committer's last {@code >}. As in Git, it is 0 if it is malformed, or if one author line does not precede it. */

@@ -115,7 +115,8 @@ final class TreeDiffer {
         }
         List<byte[]> parents = readParentTrees(parentTreeKeys);
         parents.addAll(reconstructedParents);
-        for (TreeChanges changes = new TreeChanges(readTree(key), parents); changes.advance(); ) {
+        for (TreeChanges changes = new TreeChanges(readTree(key), parents, references.getObjectFormat());
+                changes.advance(); ) {
             TreeCursor cursor = changes.getEntry();
             for (Defect defect : reservedEntries.findDefects(cursor)) {
                 defects.forObject(OBJ_TREE, references.getId(tree)).accept(defect);

@@ -215,7 +215,8 @@ final class PathHistory {
     private void visitChildren(int tree, ContentReader reader, IntList subtrees, Int2ObjectMap<ObjectId> externalIds) {
         List<byte[]> previous =
                 previousKeys[tree] == NO_BASE ? List.of() : List.of(reader.readBytes(previousKeys[tree]));
-        for (TreeChanges changes = new TreeChanges(reader.readBytes(tree), previous); changes.advance(); ) {
+        for (TreeChanges changes = new TreeChanges(reader.readBytes(tree), previous, pack.getObjectFormat());
+                changes.advance(); ) {
             TreeCursor cursor = changes.getEntry();
             int child = cursor.isGitlink() ? NO_BASE : findEntry(getGroup(tree), cursor.getId());
             if (!tryVisit(child)) {

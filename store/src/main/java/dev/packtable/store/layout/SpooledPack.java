@@ -1,7 +1,6 @@
 package dev.packtable.store.layout;
 
 import static dev.packtable.store.format.DeltaSource.NO_BASE;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
@@ -49,6 +48,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private final MemoryBudget memory;
     private final MemoryBudget.Reservation reservation;
     private final Spool spool;
+    private final ObjectFormat format;
 
     /** Objects in scratch files, which each stage of a push would otherwise write again. */
     private final Map<Integer, ByteBuffer> largeContents = new ConcurrentHashMap<>();
@@ -73,6 +73,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         memory.checkLimit(Item.OBJECT, maxEntryCount);
         this.maxEntryCount = (int) maxEntryCount;
         this.loader = loader;
+        format = loader.getObjectFormat();
         spool = new Spool(services.scratch());
         reservation = memory.createReservation();
     }
@@ -93,6 +94,10 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
             largeContents.keySet().removeIf(key -> key < 0);
         }
         this.loader = loader;
+    }
+
+    public ObjectFormat getObjectFormat() {
+        return format;
     }
 
     public StoreRuntime getRuntime() {
@@ -130,7 +135,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         objectSizes = scratch.allocateInts(capacity);
         baseKeys = scratch.allocateInts(capacity);
         types = scratch.allocateBytes(capacity);
-        ids = scratch.allocateBytes(Math.multiplyExact(capacity, OBJECT_ID_LENGTH))
+        ids = scratch.allocateBytes(Math.multiplyExact(capacity, format.getIdLength()))
                 .order(ByteOrder.BIG_ENDIAN);
     }
 
@@ -147,7 +152,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         addedEmptyTreeEntry = addEntry();
         setBaseKey(addedEmptyTreeEntry, NO_BASE);
         setType(addedEmptyTreeEntry, Constants.OBJ_TREE);
-        setId(addedEmptyTreeEntry, ObjectFormat.SHA_1.getEmptyTreeId());
+        setId(addedEmptyTreeEntry, format.getEmptyTreeId());
     }
 
     /** Reserves memory for the attributes of the delta bases {@code numbers} of {@code loader}, and returns them by number. */
@@ -185,14 +190,14 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public ObjectId getId(int entry) {
-        byte[] id = new byte[OBJECT_ID_LENGTH];
-        ids.get(entry * OBJECT_ID_LENGTH, id);
+        byte[] id = new byte[format.getIdLength()];
+        ids.get(entry * format.getIdLength(), id);
         return ObjectId.fromRaw(id);
     }
 
     /** Returns the first 4 bytes of the ID. */
     public int getIdPrefix(int entry) {
-        return ids.getInt(entry * OBJECT_ID_LENGTH);
+        return ids.getInt(entry * format.getIdLength());
     }
 
     public boolean hasId(int entry, ObjectId id) {
@@ -200,11 +205,11 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public void setId(int entry, ObjectId id) {
-        ids.put(entry * OBJECT_ID_LENGTH, id.toByteArray());
+        ids.put(entry * format.getIdLength(), id.toByteArray());
     }
 
     public void verifyId(int entry, ByteBuffer content) {
-        if (!hasId(entry, services.hasher().computeId(types.get(entry), content))) {
+        if (!hasId(entry, services.hasher().computeId(format, types.get(entry), content))) {
             throw new IllegalStateException(
                     "stored object " + getId(entry).name() + " does not hash to its ID; run verify");
         }

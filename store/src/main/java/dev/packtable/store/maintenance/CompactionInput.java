@@ -193,7 +193,8 @@ final class CompactionInput {
             int start = pack.getEntryCount();
             selection.entries().stream()
                     .forEach(entry -> spoolEntry(
-                            ObjectInfo.parse(localIndex, entry),
+                            ObjectInfo.parse(
+                                    localIndex, entry, selection.chunk().format()),
                             data.getBaseNumber(entry),
                             selection.chunk().readPayload(data, entry, chunkStore, pack.getScratch())));
             if (pack.getEntryCount() - start == data.getEntryCount()) {

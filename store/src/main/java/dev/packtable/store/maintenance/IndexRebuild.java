@@ -118,7 +118,7 @@ public final class IndexRebuild {
     private static ObjectInfo hashObject(ObjectHasher hasher, ObjectLoader loader, int number, ContentReader reader) {
         int type = loader.locate(number).type();
         ByteBuffer content = reader.read(number);
-        ObjectId id = hasher.computeId(type, content);
+        ObjectId id = hasher.computeId(loader.getObjectFormat(), type, content);
         return new ObjectInfo(
                 id, number, content.remaining(), DeltaSource.NO_BASE, /* group= */ 0, /* deltaDepth= */ 0, type);
     }

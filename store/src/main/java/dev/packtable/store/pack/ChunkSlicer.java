@@ -135,7 +135,7 @@ final class ChunkSlicer {
         long distance = computeDistance(baseOffset);
         int start = chunk.getOffset(entry);
         if (distance == 0 && localBase >= 0) {
-            Payload payload = chunk.getPayload(entry);
+            Payload payload = chunk.getPayload(entry, selection.chunk().format());
             startEntry(
                     entry,
                     List.of(
@@ -170,6 +170,6 @@ final class ChunkSlicer {
         if (localIndex == null) {
             localIndex = plan.getLoader().readChunk(selection.chunk().index());
         }
-        return ObjectInfo.parse(localIndex, entry);
+        return ObjectInfo.parse(localIndex, entry, selection.chunk().format());
     }
 }

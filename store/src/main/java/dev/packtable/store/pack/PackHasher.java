@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.proto.TrailerRecord;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -24,12 +25,13 @@ final class PackHasher extends OutputStream {
     private static final int PREFIX_BYTES_PER_MIN_SAVED_BYTE = 32;
 
     private final StoreRuntime runtime;
+    private final ObjectFormat format;
     private final OutputStream output;
     private final TrailerCache.Content content;
     private final long deadlineNanos;
     private final CRC32C checksum = new CRC32C();
     private final List<TrailerRecord> newCheckpoints = new ArrayList<>();
-    private ResumableSha1 digest = new ResumableSha1();
+    private ResumableDigest digest;
     private long position;
     private long lastCheckpointPosition;
     private long skippedBytes;
@@ -40,11 +42,14 @@ final class PackHasher extends OutputStream {
     /** Hashing starts at the first write after {@code replayTimeout}, even if {@code expectedCheckpoint} is still ahead. */
     PackHasher(
             StoreRuntime runtime,
+            ObjectFormat format,
             OutputStream output,
             TrailerCache.Content content,
             @Nullable TrailerRecord expectedCheckpoint,
             Duration replayTimeout) {
         this.runtime = runtime;
+        this.format = format;
+        digest = new ResumableDigest(format);
         this.output = output;
         this.content = content;
         this.expectedCheckpoint = expectedCheckpoint;
@@ -76,7 +81,7 @@ final class PackHasher extends OutputStream {
             }
         } else if (expected.getFingerprint().equals(fingerprint)) {
             if (expected.getSizeBytes() == position && expected.getCrc32C() == (int) checksum.getValue()) {
-                digest = ResumableSha1.resume(expected.getSha1State(), position);
+                digest = ResumableDigest.resume(format, expected.getDigestState(), position);
                 expectedCheckpoint = null;
                 lastCheckpointPosition = position;
                 skippedBytes = position;
@@ -111,7 +116,7 @@ final class PackHasher extends OutputStream {
                 .setFingerprint(fingerprint)
                 .setSizeBytes(position)
                 .setCrc32C((int) checksum.getValue())
-                .setSha1State(digest.saveState())
+                .setDigestState(digest.saveState())
                 .build());
     }
 
@@ -129,7 +134,7 @@ final class PackHasher extends OutputStream {
 
     private void replayPrefix() throws IOException {
         runtime.recordPath(RarePath.PACK_REPLAYED_FOR_TRAILER);
-        digest = new ResumableSha1();
+        digest = new ResumableDigest(format);
         PrefixHasher prefix = new PrefixHasher();
         try {
             content.writeTo(prefix, _ -> {});

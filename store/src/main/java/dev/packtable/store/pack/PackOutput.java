@@ -1,5 +1,6 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.PackHeader;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -20,6 +21,8 @@ final class PackOutput {
     /** Joins headers and short payloads, since each write to {@link #output} passes through a hash and a lock. */
     private final ByteBuffer buffer;
 
+    private final ObjectFormat format;
+
     private final List<PackOffsets> offsetsOfEarlierPlans = new ArrayList<>();
 
     /** The offsets of bases that {@link #offsets} need not expect. */
@@ -31,6 +34,7 @@ final class PackOutput {
 
     PackOutput(OutputStream output, PackPlan plan) {
         this.output = output;
+        format = plan.getLoader().getObjectFormat();
         buffer = ByteBuffer.allocate(Math.clamp(plan.getEstimatedBytes(), EntryHeader.MAX_BYTES, MAX_BUFFER_BYTES));
         offsets = plan.createOffsets();
     }
@@ -121,7 +125,7 @@ final class PackOutput {
             flush();
         }
         int start = buffer.position();
-        int payloadOffset = EntryHeader.rewriteAsOffsetDelta(stored, offset, baseDistance, buffer);
+        int payloadOffset = EntryHeader.rewriteAsOffsetDelta(stored, offset, baseDistance, format, buffer);
         position += buffer.position() - start;
         return payloadOffset;
     }

@@ -1,11 +1,11 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Threshold;
-import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.MessageDigest;
@@ -48,11 +48,12 @@ final class PackStreamer implements PackResponse {
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
+        ObjectFormat format = plan.getLoader().getObjectFormat();
         if (services.runtime().exceeds(Threshold.UNCACHED_TRAILER_OBJECT_COUNT, getObjectCount())) {
             output.write(trailers.writeContent(
-                    this::writeContent, PackPrefix.listPrefixes(plan), getEstimatedBytes(), output));
+                    format, this::writeContent, PackPrefix.listPrefixes(plan), getEstimatedBytes(), output));
         } else {
-            MessageDigest digest = Codecs.createDigest("SHA-1");
+            MessageDigest digest = format.createDigest();
             writeContent(new HashingOutputStream(output, digest), _ -> {});
             output.write(digest.digest());
         }

@@ -87,7 +87,8 @@ record PartialCloneFilter(
             for (ChunkSelection selection : selections.subList(start, end)) {
                 byte[] localIndex = chunks.read(selection.chunk().index());
                 numbers.addAll(IntArrayList.toList(selection.entries().stream()
-                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                        .mapToObj(entry -> ObjectInfo.parse(
+                                localIndex, entry, selection.chunk().format()))
                         .filter(info -> info.size() < filter.blobSizeLimit())
                         .mapToInt(ObjectInfo::number)));
             }

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.proto.TrailerRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -20,7 +21,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the state of SHA-1 after the prefixes of packs, since the trailer is the largest cost of a warm clone. Thread-safe.
+ * Remembers the state of the hash function after the prefixes of packs, since the trailer is the largest cost of a warm clone. Thread-safe.
  *
  * <p>A similar request rarely reaches the same front end, so the checkpoints of large packs are also shared through a fixed
  * number of metadata cells. Another release or zlib can encode the same plan differently, so a checkpoint is used only if the
@@ -38,7 +39,8 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
     }
 
     /** Writes {@code content}, and returns its trailer. {@code prefixes} must be in ascending order. */
-    byte[] writeContent(Content content, List<PackPrefix> prefixes, long estimatedBytes, OutputStream output)
+    byte[] writeContent(
+            ObjectFormat format, Content content, List<PackPrefix> prefixes, long estimatedBytes, OutputStream output)
             throws IOException {
         boolean isShared = runtime.exceeds(Threshold.UNSHARED_TRAILER_PACK_BYTES, estimatedBytes)
                 && metadata.isEnabled(ClusterVersion.V4);
@@ -46,6 +48,7 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
                 prefixes.stream().map(prefix -> new Key(prefix.fingerprint())).toList();
         PackHasher hasher = new PackHasher(
                 runtime,
+                format,
                 output,
                 content,
                 findLastCheckpoint(keys, isShared),

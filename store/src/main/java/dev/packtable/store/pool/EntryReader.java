@@ -141,8 +141,14 @@ record EntryReader(SegmentMap segments, ChunkStore chunks, ChunkRangeReader rang
         ObjectLocation location = address.location();
         ChunkSlice slice = address.slice();
         ObjectInfo info = slice != null && ranges.isCached(slice.indexRows())
-                ? ObjectInfo.parse(ranges.read(slice.indexRows()), location.entry() - slice.firstEntry())
-                : ObjectInfo.parse(chunks.read(location.chunk().index()), location.entry());
+                ? ObjectInfo.parse(
+                        ranges.read(slice.indexRows()),
+                        location.entry() - slice.firstEntry(),
+                        location.chunk().format())
+                : ObjectInfo.parse(
+                        chunks.read(location.chunk().index()),
+                        location.entry(),
+                        location.chunk().format());
         if (slice != null) {
             checkNumber(number, info.number());
         }

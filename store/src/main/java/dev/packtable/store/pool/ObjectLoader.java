@@ -8,6 +8,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.AbbreviatedObjectId;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.ChunkAddress;
@@ -127,6 +128,10 @@ public final class ObjectLoader implements DeltaSource {
 
     public PoolId getPoolId() {
         return snapshot.id();
+    }
+
+    public ObjectFormat getObjectFormat() {
+        return snapshot.getObjectFormat();
     }
 
     public Manifest getManifest() {
@@ -504,7 +509,7 @@ public final class ObjectLoader implements DeltaSource {
             IntSet idPrefixes = IntOpenHashSet.toSet(uncachedIds.stream().mapToInt(ObjectInfo::getIdPrefix));
             forEachLocalIndex(
                     neighbors,
-                    (localIndex, _) -> ObjectInfo.findByIdPrefix(localIndex, idPrefixes)
+                    (localIndex, _) -> ObjectInfo.findByIdPrefix(localIndex, idPrefixes, getObjectFormat())
                             .filter(object -> isValid.test(object.number()) && uncachedIds.remove(object.id()))
                             .forEach(object ->
                                     cacheNumber(object.id(), new NumberedObject(object.number(), object.type()))));
@@ -518,7 +523,7 @@ public final class ObjectLoader implements DeltaSource {
     public List<ObjectInfo> readInfos(ChunkSelection selection) {
         byte[] localIndex = readChunk(selection.chunk().index());
         return selection.entries().stream()
-                .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                .mapToObj(entry -> ObjectInfo.parse(localIndex, entry, getObjectFormat()))
                 .toList();
     }
 
@@ -534,7 +539,7 @@ public final class ObjectLoader implements DeltaSource {
         forEachLocalIndex(
                 numbers,
                 (localIndex, entries) -> entries.intStream()
-                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry, getObjectFormat()))
                         .forEach(info -> infos.put(info.number(), info)));
         return infos;
     }

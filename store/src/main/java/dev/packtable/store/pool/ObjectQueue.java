@@ -82,7 +82,8 @@ final class ObjectQueue {
     /** Prefers the data chunk, which callers read next anyway, to its local index. */
     private long readSize(ObjectLoader current, int number) {
         EntryReader.Position position = current.readPosition(number);
-        Payload payload = position.chunk().getPayload(position.entry());
+        Payload payload =
+                position.chunk().getPayload(position.entry(), position.address().format());
         if (position.chunk().getBaseNumber(position.entry()) == DeltaSource.NO_BASE) {
             return payload.inflatedSize();
         }

@@ -1,8 +1,10 @@
 package dev.packtable.store.pool;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.ControlRecord;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
 import java.util.List;
 import java.util.Set;
@@ -11,11 +13,16 @@ import java.util.random.RandomGenerator;
 /** A pool as of one linearizable read of its metadata. An {@link ObjectLoader} reads the objects that it lists. */
 public record PoolSnapshot(PoolId id, Manifest manifest) {
     /** Returns the cells of a new, empty pool. */
-    public static List<Mutation> listInitialCells() {
+    public static List<Mutation> listInitialCells(ObjectFormat format) {
         ControlRecord control = ControlRecord.newBuilder()
                 .setFormatVersion(Manifest.FORMAT_VERSION)
+                .setObjectFormat(Codecs.encodeFormat(format))
                 .build();
         return List.of(PoolCell.CONTROL.createPut(control), PoolCell.NEXT_NUMBER.createPut(0L));
+    }
+
+    public ObjectFormat getObjectFormat() {
+        return Codecs.decodeFormat(manifest.getControl().getObjectFormat());
     }
 
     /** Returns a new write, whose cells can be published until the write floor passes this manifest's version. */

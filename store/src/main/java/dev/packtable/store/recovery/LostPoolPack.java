@@ -23,7 +23,7 @@ import java.util.Optional;
  */
 public record LostPoolPack(ChunkStore chunks) {
     /** A data chunk whose cells are all readable. */
-    private record EntryRun(ChunkAddress data, List<ChunkAddress> continuations, int entryCount) {}
+    private record EntryRun(DataChunkAddress chunk, int entryCount) {}
 
     /** {@code keys} are all chunks of the pool. Creates no file if they have no readable object. */
     public void saveObjects(List<CellKey> keys, SalvageListener listener) throws IOException {
@@ -37,15 +37,18 @@ public record LostPoolPack(ChunkStore chunks) {
         int objectCount = runs.stream().mapToInt(EntryRun::entryCount).sum();
         if (objectCount > 0) {
             SalvagedPack.writePack(
-                    listener.createPackFile(objectCount), objectCount, output -> writeRuns(runs, output));
+                    listener.createPackFile(objectCount),
+                    runs.getFirst().chunk().format(),
+                    objectCount,
+                    output -> writeRuns(runs, output));
         }
     }
 
     private void writeRuns(List<EntryRun> runs, OutputStream output) throws IOException {
         for (EntryRun run : runs) {
-            DataChunk chunk = new DataChunk(readChunk(run.data()));
+            DataChunk chunk = new DataChunk(readChunk(run.chunk().data()));
             output.write(chunk.getBytes(), 0, chunk.getOffset(chunk.getEntryCount()));
-            for (ChunkAddress continuation : run.continuations()) {
+            for (ChunkAddress continuation : run.chunk().continuations()) {
                 output.write(readChunk(continuation));
             }
         }
@@ -57,7 +60,7 @@ public record LostPoolPack(ChunkStore chunks) {
         return tryRead(data)
                 .filter(_ ->
                         continuations.stream().allMatch(part -> tryRead(part).isPresent()))
-                .map(bytes -> new EntryRun(data, continuations, new DataChunk(bytes).getEntryCount()));
+                .map(bytes -> new EntryRun(chunk, new DataChunk(bytes).getEntryCount()));
     }
 
     /** Other chunks can be valid messages too, but not with these fields and no others. */

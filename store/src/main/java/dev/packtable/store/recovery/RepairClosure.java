@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
@@ -70,6 +69,6 @@ public final class RepairClosure {
     /** Returns the tree of a commit, or the target of a tag. */
     private static ObjectId readRootId(ObjectLoader loader, GraphNode node) {
         byte[] content = ScratchSpace.toArray(loader.readContent(node.getNumber()));
-        return ObjectFormat.SHA_1.parseId(content, (node.getType() == OBJ_COMMIT ? "tree " : "object ").length());
+        return loader.getObjectFormat().parseId(content, (node.getType() == OBJ_COMMIT ? "tree " : "object ").length());
     }
 }

@@ -1,5 +1,6 @@
 package dev.packtable.store.recovery;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.PackHeader;
@@ -46,10 +47,10 @@ final class SalvagedPack {
     }
 
     /** Returns once the content of {@code file} is durable. */
-    static void writePack(Path file, int objectCount, EntryWriter entries) throws IOException {
+    static void writePack(Path file, ObjectFormat format, int objectCount, EntryWriter entries) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             var output = new DigestOutputStream(
-                    new BufferedOutputStream(Channels.newOutputStream(channel)), Codecs.createDigest("SHA-1"));
+                    new BufferedOutputStream(Channels.newOutputStream(channel)), format.createDigest());
             output.write(PackHeader.of(objectCount).encode());
             entries.writeEntries(output);
             output.write(output.getMessageDigest().digest());
@@ -60,15 +61,16 @@ final class SalvagedPack {
 
     void writeTo(Path file) throws IOException {
         findDuplicates();
-        writePack(file, numbers.getCardinality() - omittedNumbers.getCardinality(), output -> {
-            for (ChunkSelection selection : loader.selectEntries(numbers)) {
-                for (ObjectInfo object : loader.readInfos(selection)) {
-                    if (!omittedNumbers.contains(object.number())) {
-                        writeEntry(object, output);
+        writePack(
+                file, loader.getObjectFormat(), numbers.getCardinality() - omittedNumbers.getCardinality(), output -> {
+                    for (ChunkSelection selection : loader.selectEntries(numbers)) {
+                        for (ObjectInfo object : loader.readInfos(selection)) {
+                            if (!omittedNumbers.contains(object.number())) {
+                                writeEntry(object, output);
+                            }
+                        }
                     }
-                }
-            }
-        });
+                });
     }
 
     private void findDuplicates() {

@@ -201,8 +201,8 @@ final class Verifier {
 
     private static boolean isIntact(ObjectLoader loader, ObjectInfo object, ContentReader reader) {
         boolean hasNode = object.type() == OBJ_COMMIT || object.type() == OBJ_TAG;
-        return ObjectHasher.SHA_1
-                        .computeId(object.type(), reader.read(object.number()))
+        return ObjectHasher.DEFAULT
+                        .computeId(loader.getObjectFormat(), object.type(), reader.read(object.number()))
                         .equals(object.id())
                 && (!hasNode
                         || Codecs.decodeId(new Graph(loader)

@@ -2,6 +2,7 @@ package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.chunk.ChunkAddress;
@@ -86,11 +87,12 @@ public final class RefLog {
                 .setIsForEventFeed(true)
                 .setEpochMillis(runtime.getEpochMillis())
                 .setSubject(subject);
+        ObjectFormat format = state.getLoader().getObjectFormat();
         for (RefCommand command : commands) {
             record.addUpdates(RefLogRecord.Update.newBuilder()
                     .setName(Codecs.encodeRefName(command.name()))
-                    .setOldId(Codecs.encodeId(command.oldId()))
-                    .setNewId(Codecs.encodeId(command.newId()))
+                    .setOldId(Codecs.encodeId(format.normalizeId(command.oldId())))
+                    .setNewId(Codecs.encodeId(format.normalizeId(command.newId())))
                     .build()
                     .toByteString());
         }

@@ -56,7 +56,10 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
                             .toList());
                     return IntStream.range(0, selections.size())
                             .mapToLong(i -> selections.get(i).entries().stream()
-                                    .mapToLong(entry -> ObjectInfo.parse(localIndexes.get(i), entry)
+                                    .mapToLong(entry -> ObjectInfo.parse(
+                                                    localIndexes.get(i),
+                                                    entry,
+                                                    selections.get(i).chunk().format())
                                             .size())
                                     .sum())
                             .sum();

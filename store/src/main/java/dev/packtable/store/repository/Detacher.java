@@ -100,7 +100,8 @@ record Detacher(
                 .setDefaultBranch(source.getRecord().getDefaultBranch())
                 .setAllowForcePush(true)
                 .build();
-        List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells());
+        List<Mutation> cells =
+                new ArrayList<>(PoolSnapshot.listInitialCells(source.getLoader().getObjectFormat()));
         cells.add(PoolCell.REPOSITORY.createPut(unrestricted, copyId.member()));
         cells.add(new Mutation.Put(
                 PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));

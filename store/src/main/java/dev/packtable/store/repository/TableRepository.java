@@ -5,6 +5,7 @@ import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.History;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolStatistics;
@@ -95,6 +96,11 @@ record TableRepository(
     @Override
     public RepositorySettings getSettings() {
         return state.getSettings();
+    }
+
+    @Override
+    public ObjectFormat getObjectFormat() {
+        return state.getLoader().getObjectFormat();
     }
 
     @Override

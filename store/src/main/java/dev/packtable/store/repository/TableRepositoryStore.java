@@ -9,6 +9,7 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.MemoryPool;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.PoolChangePage;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.ProgressListener;
@@ -54,6 +55,7 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedReads;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -108,7 +110,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     public TableRepositoryStore(Tables tables, StoreOptions options, StoreRuntime runtime) {
-        this(tables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), ObjectHasher.SHA_1);
+        this(tables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), ObjectHasher.DEFAULT);
     }
 
     /** Closing the store closes {@code runtime}. */
@@ -167,14 +169,18 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
-    public Repository create(RepositorySettings settings, @Nullable String restoredId) {
+    public Repository create(RepositorySettings settings, ObjectFormat format, @Nullable String restoredId) {
+        if (format != ObjectFormat.SHA_1 && !services.metadata().isEnabled(ClusterVersion.V4)) {
+            throw new InvalidRequestException("the object format " + format.getName()
+                    + " needs cluster version 4; upgrade every node, and run 'packtable cluster finalize-upgrade'");
+        }
         EventFeed.Notifier notifier = events.startChange();
         MemberId id = MemberId.createFirst(runtime);
         RepositoryRecord record = applySettings(startRecord(restoredId), settings);
         PoolTransaction.run(runtime, "creating " + settings.name(), _ -> {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
-            List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells());
+            List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells(format));
             cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(cells::add);
             return services.metadata().write(id.pool(), reserved, cells).isApplied();

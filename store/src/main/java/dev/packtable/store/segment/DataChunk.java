@@ -1,5 +1,6 @@
 package dev.packtable.store.segment;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
@@ -76,13 +77,13 @@ public final class DataChunk {
 
     /** Returns the object type of a whole entry, or the kind of a delta. */
     public int getTypeCode(int entry) {
-        return EntryHeader.parse(getEntryBytes(entry)::get).typeCode();
+        return EntryHeader.parseTypeCode(getEntryBytes(entry).get());
     }
 
     /** Returns the payload. It is empty if continuation chunks hold it. */
-    public Payload getPayload(int entry) {
+    public Payload getPayload(int entry, ObjectFormat format) {
         ByteBuffer input = getEntryBytes(entry);
-        int inflatedSize = EntryHeader.parse(input::get).inflatedSize();
+        int inflatedSize = EntryHeader.parse(input::get, format).inflatedSize();
         return new Payload(input, inflatedSize);
     }
 

@@ -1,12 +1,14 @@
 package dev.packtable.store.segment;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.DataChunkRecord;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.CellKey;
 import java.nio.ByteBuffer;
@@ -22,7 +24,11 @@ import java.util.stream.Stream;
  * @param chainBases see {@link #findChainBase}; can be empty
  */
 public record DataChunkAddress(
-        ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations, List<Integer> chainBases) {
+        ChunkAddress data,
+        ChunkAddress index,
+        List<ChunkAddress> continuations,
+        List<Integer> chainBases,
+        ObjectFormat format) {
     static DataChunkAddress of(ByteString writeId, DataChunkRecord record) {
         return of(writeId, record, ByteString.EMPTY);
     }
@@ -37,7 +43,8 @@ public record DataChunkAddress(
                 record.getContinuationsList().stream()
                         .map(part -> ChunkAddress.of(writeId, part))
                         .toList(),
-                record.getChainBasesList());
+                record.getChainBasesList(),
+                Codecs.decodeFormat(record.getObjectFormat()));
     }
 
     /** Returns whether {@link #data} is empty, because it is the trailing chunk of a header of which only the outline was read. */
@@ -54,7 +61,7 @@ public record DataChunkAddress(
     }
 
     int getEntryCount() {
-        return index.size() / ObjectInfo.BYTES;
+        return index.size() / ObjectInfo.getRowBytes(format);
     }
 
     public int getContinuationBytes() {
@@ -70,7 +77,7 @@ public record DataChunkAddress(
 
     /** Returns the payload of {@code entry} of {@code chunk}, which must be the content of {@link #data}. */
     public Payload readPayload(DataChunk chunk, int entry, ChunkStore chunks, ScratchSpace scratch) {
-        Payload payload = chunk.getPayload(entry);
+        Payload payload = chunk.getPayload(entry, format);
         if (continuations.isEmpty()) {
             return payload;
         }

@@ -85,8 +85,8 @@ public final class EntryDirectory {
                                 input.getLong()),
                         new ChunkRange(
                                 (ChunkAddress.Stored) chunk.index(),
-                                firstEntry * ObjectInfo.BYTES,
-                                entryCount * ObjectInfo.BYTES,
+                                firstEntry * ObjectInfo.getRowBytes(chunk.format()),
+                                entryCount * ObjectInfo.getRowBytes(chunk.format()),
                                 input.getLong())),
                 chainBase);
     }

@@ -1,5 +1,6 @@
 package dev.packtable.store.segment;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.chunk.ChunkRange;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.proto.ChunkPointer;
@@ -55,7 +56,7 @@ final class EntryDirectoryWriter {
         for (int start = 0, end = 1; end <= entryCount; end++) {
             if (minBases[end] == end
                     && (end == entryCount || chunk.getOffset(end) - chunk.getOffset(start) >= minBytes)) {
-                addSlice(chunk, localIndex, start, end);
+                addSlice(chunk, localIndex, Codecs.decodeFormat(stored.getObjectFormat()), start, end);
                 start = end;
             }
         }
@@ -76,7 +77,7 @@ final class EntryDirectoryWriter {
         }
     }
 
-    private void addSlice(DataChunk chunk, byte[] localIndex, int start, int end) {
+    private void addSlice(DataChunk chunk, byte[] localIndex, ObjectFormat format, int start, int end) {
         int offset = chunk.getOffset(start);
         int size = chunk.getOffset(end) - offset;
         long entriesChecksum = ChunkRange.computeChecksum(chunk.getBytes(), offset, size);
@@ -84,14 +85,15 @@ final class EntryDirectoryWriter {
                 chunk.getBytes(),
                 chunk.getOffset(chunk.getEntryCount()) + start * DataChunk.ROW_BYTES,
                 (end - start) * DataChunk.ROW_BYTES);
+        int indexRowBytes = ObjectInfo.getRowBytes(format);
         long indexChecksum =
-                ChunkRange.computeChecksum(localIndex, start * ObjectInfo.BYTES, (end - start) * ObjectInfo.BYTES);
+                ChunkRange.computeChecksum(localIndex, start * indexRowBytes, (end - start) * indexRowBytes);
         for (int entry = start; entry < end && rows.hasRemaining(); entry++) {
             rows.putLong(LocatorPage.createRow(
                             chunk.getNumber(entry),
                             record.getDataChunksCount(),
                             entry,
-                            ObjectInfo.parse(localIndex, entry).type()))
+                            ObjectInfo.parse(localIndex, entry, format).type()))
                     .putInt(chunk.findExternalBase(entry))
                     .putShort((short) start)
                     .putShort((short) (end - start))

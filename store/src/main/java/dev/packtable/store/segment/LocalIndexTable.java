@@ -2,6 +2,7 @@ package dev.packtable.store.segment;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.ChunkAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -26,6 +27,7 @@ public final class LocalIndexTable {
     private final List<ChunkAddress> treeChunks = new ArrayList<>();
     private final AtomicBoolean areTreeChunksClaimed = new AtomicBoolean();
     private final RoaringBitmap numbers;
+    private final ObjectFormat format;
 
     /** The values are those of a {@link LocatorPage}. */
     private final Int2IntMap locationsByNumber;
@@ -36,8 +38,11 @@ public final class LocalIndexTable {
     /** {@code localIndexes} are the contents of {@link Segment#listTipIndexes}. */
     public LocalIndexTable(Segment segment, boolean isTreesOnly, List<byte[]> localIndexes) {
         IntList chunkIndexes = segment.listTipChunkIndexes(isTreesOnly);
+        format = chunkIndexes.isEmpty()
+                ? ObjectFormat.SHA_1
+                : segment.getDataChunk(chunkIndexes.getInt(0)).format();
         int rowCount = localIndexes.stream()
-                .mapToInt(rows -> rows.length / ObjectInfo.BYTES)
+                .mapToInt(rows -> rows.length / ObjectInfo.getRowBytes(format))
                 .sum();
         locationsByNumber = new Int2IntOpenHashMap(rowCount);
         locationsByIdPrefix = new Int2IntOpenHashMap(rowCount);
@@ -45,8 +50,8 @@ public final class LocalIndexTable {
             int chunkIndex = chunkIndexes.getInt(i);
             localIndexesByChunk.put(chunkIndex, localIndexes.get(i));
             boolean hasTree = false;
-            for (int entry = 0; entry < localIndexes.get(i).length / ObjectInfo.BYTES; entry++) {
-                ObjectInfo object = ObjectInfo.parse(localIndexes.get(i), entry);
+            for (int entry = 0; entry < localIndexes.get(i).length / ObjectInfo.getRowBytes(format); entry++) {
+                ObjectInfo object = ObjectInfo.parse(localIndexes.get(i), entry, format);
                 int location = (int) LocatorPage.createRow(object.number(), chunkIndex, entry, object.type());
                 locationsByNumber.put(object.number(), location);
                 locationsByIdPrefix.put(ObjectInfo.getIdPrefix(object.id()), location);
@@ -62,7 +67,7 @@ public final class LocalIndexTable {
     public int getHeapBytes() {
         return 500
                 + 200 * localIndexesByChunk.size()
-                + locationsByNumber.size() * (ObjectInfo.BYTES + HASH_BYTES_PER_ROW);
+                + locationsByNumber.size() * (ObjectInfo.getRowBytes(format) + HASH_BYTES_PER_ROW);
     }
 
     /** Returns the data chunks that hold a tree. */
@@ -88,7 +93,7 @@ public final class LocalIndexTable {
         }
         int location = locationsByIdPrefix.get(prefix);
         ObjectInfo object = ObjectInfo.parse(
-                localIndexesByChunk.get(LocatorPage.getChunkIndex(location)), LocatorPage.getEntry(location));
+                localIndexesByChunk.get(LocatorPage.getChunkIndex(location)), LocatorPage.getEntry(location), format);
         return object.id().equals(id) ? object : null;
     }
 

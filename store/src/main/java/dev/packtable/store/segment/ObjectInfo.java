@@ -1,7 +1,5 @@
 package dev.packtable.store.segment;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -18,12 +16,15 @@ import java.util.stream.Stream;
  * @param deltaDepth the length of the object's delta chain when it was written
  */
 public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int group, int deltaDepth, int type) {
-    static final int BYTES = OBJECT_ID_LENGTH + 4 * Integer.BYTES + 2;
+    static int getRowBytes(ObjectFormat format) {
+        return format.getIdLength() + 4 * Integer.BYTES + 2;
+    }
 
-    public static ObjectInfo parse(byte[] localIndex, int entry) {
-        ByteBuffer input = ByteBuffer.wrap(localIndex).position(entry * BYTES + OBJECT_ID_LENGTH);
+    public static ObjectInfo parse(byte[] localIndex, int entry, ObjectFormat format) {
+        int offset = entry * getRowBytes(format);
+        ByteBuffer input = ByteBuffer.wrap(localIndex).position(offset + format.getIdLength());
         return new ObjectInfo(
-                ObjectFormat.SHA_1.readId(localIndex, entry * BYTES),
+                format.readId(localIndex, offset),
                 input.getInt(),
                 input.getInt(),
                 input.getInt(),
@@ -32,8 +33,9 @@ public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int gr
                 input.get());
     }
 
-    public static Stream<ObjectInfo> parseAll(byte[] localIndex) {
-        return IntStream.range(0, localIndex.length / BYTES).mapToObj(entry -> parse(localIndex, entry));
+    public static Stream<ObjectInfo> parseAll(byte[] localIndex, ObjectFormat format) {
+        return IntStream.range(0, localIndex.length / getRowBytes(format))
+                .mapToObj(entry -> parse(localIndex, entry, format));
     }
 
     /** Returns the first four bytes of {@code id}. */
@@ -42,15 +44,15 @@ public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int gr
     }
 
     /** Returns the rows whose {@link #getIdPrefix} is in {@code idPrefixes}, without parsing the others. */
-    public static Stream<ObjectInfo> findByIdPrefix(byte[] localIndex, IntSet idPrefixes) {
+    public static Stream<ObjectInfo> findByIdPrefix(byte[] localIndex, IntSet idPrefixes, ObjectFormat format) {
         ByteBuffer rows = ByteBuffer.wrap(localIndex);
-        return IntStream.range(0, localIndex.length / BYTES)
-                .filter(entry -> idPrefixes.contains(rows.getInt(entry * BYTES)))
-                .mapToObj(entry -> parse(localIndex, entry));
+        return IntStream.range(0, localIndex.length / getRowBytes(format))
+                .filter(entry -> idPrefixes.contains(rows.getInt(entry * getRowBytes(format))))
+                .mapToObj(entry -> parse(localIndex, entry, format));
     }
 
     byte[] encode() {
-        byte[] bytes = new byte[BYTES];
+        byte[] bytes = new byte[getRowBytes(id.getFormat())];
         ByteBuffer output = ByteBuffer.wrap(bytes);
         id.copyRawTo(output);
         output.putInt(number)

@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.chunk.ChunkSequence;
 import dev.packtable.store.chunk.ChunkStore;
@@ -73,6 +74,7 @@ public final class SegmentWriter {
     private final @Nullable EntryDirectoryWriter directory;
 
     private final boolean listsAllEntries;
+    private ObjectFormat format = ObjectFormat.SHA_1;
     private int inlineBytes;
     private boolean hasTipTreeObjects;
     private boolean hasTrees;
@@ -125,6 +127,7 @@ public final class SegmentWriter {
         }
         hasSeveralGroups |= locatorRows.position() > 0 && info.group() != lastGroup;
         lastGroup = info.group();
+        format = info.id().getFormat();
         hasTrees |= type == OBJ_TREE;
         locatorRows.put(LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type));
         localIndex.writeBytes(info.encode());
@@ -243,6 +246,7 @@ public final class SegmentWriter {
                 .setData(storeData(data))
                 .setIndex(directory == null ? storeChunk(index, indexSequence) : writeChunk(index, indexSequence))
                 .addAllContinuations(continuations)
+                .setObjectFormat(Codecs.encodeFormat(format))
                 .setHasTipTreeObjects(hasTipTreeObjects)
                 .setHasTrees(writesReadHints && hasTrees);
         if (writesChainBases

@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
+import dev.packtable.store.proto.ObjectFormatCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -61,6 +63,18 @@ public final class Codecs {
 
     public static ObjectId decodeId(ByteString bytes) {
         return ObjectId.fromRaw(bytes.toByteArray());
+    }
+
+    public static ObjectFormatCode encodeFormat(ObjectFormat format) {
+        return format == ObjectFormat.SHA_1 ? ObjectFormatCode.SHA_1 : ObjectFormatCode.SHA_256;
+    }
+
+    public static ObjectFormat decodeFormat(ObjectFormatCode code) {
+        return switch (code) {
+            case SHA_1 -> ObjectFormat.SHA_1;
+            case SHA_256 -> ObjectFormat.SHA_256;
+            case UNRECOGNIZED -> throw new IllegalStateException("a stored record has an unknown object format");
+        };
     }
 
     public static ByteString encodeRefName(String name) {

@@ -2,6 +2,7 @@ package dev.packtable.store.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -28,7 +29,7 @@ class EntryHeaderTest {
         for (long distance : DISTANCES) {
             ByteBuffer output = ByteBuffer.allocate(EntryHeader.MAX_BYTES);
 
-            assertThat(EntryHeader.rewriteAsOffsetDelta(chunk, 5, distance, output))
+            assertThat(EntryHeader.rewriteAsOffsetDelta(chunk, 5, distance, ObjectFormat.SHA_1, output))
                     .isEqualTo(payloadOffset);
             assertThat(output.flip())
                     .isEqualTo(EntryHeader.ofOffsetDelta(stored.inflatedSize(), distance)

@@ -2,6 +2,7 @@ package dev.packtable.store.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
@@ -20,7 +21,7 @@ class FormatPropertiesTest {
             @ForAll @LongRange(min = 1, max = 1L << 40) long distance) {
         EntryHeader header = EntryHeader.ofOffsetDelta(size, distance);
         ByteBuffer encoded = header.encode();
-        assertThat(EntryHeader.parse(encoded::get)).isEqualTo(header);
+        assertThat(EntryHeader.parse(encoded::get, ObjectFormat.SHA_1)).isEqualTo(header);
         assertThat(encoded.hasRemaining()).isFalse();
     }
 

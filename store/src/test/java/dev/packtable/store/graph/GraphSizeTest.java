@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.StoreFixture;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.table.KnownIssue;
 import java.io.IOException;
@@ -109,7 +109,7 @@ class GraphSizeTest {
                 .formatted(fixture.history.getTree(treeSource).name(), parentLines, identity, identity, index)
                 .getBytes(ISO_8859_1);
         pack.addObject(OBJ_COMMIT, commit);
-        return ObjectHasher.SHA_1.computeId(OBJ_COMMIT, ByteBuffer.wrap(commit));
+        return ObjectFormat.SHA_1.computeId(OBJ_COMMIT, ByteBuffer.wrap(commit));
     }
 
     private long getStoredBytes() {

@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.support.Codecs;
@@ -105,7 +106,8 @@ class PackReaderTest {
         return new PackReader(
                 StoreFixture.RUNTIME,
                 new Semaphore(1),
-                new PackReceiver(new PackHeader(2, streamCount), openConnection, _ -> {}, Long.MAX_VALUE),
+                new PackReceiver(
+                        ObjectFormat.SHA_1, new PackHeader(2, streamCount), openConnection, _ -> {}, Long.MAX_VALUE),
                 streamCount);
     }
 }

@@ -14,13 +14,13 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.EntryHeader;
-import dev.packtable.store.format.ObjectHasher;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,9 +165,9 @@ class PushedEncodingTest {
                 .addObject(OBJ_BLOB, NO_BYTES)
                 .addObject(OBJ_TAG, base.getBytes(UTF_8))
                 .addDelta(
-                        ObjectHasher.SHA_1.computeId(OBJ_TAG, UTF_8.encode(base)),
+                        ObjectFormat.SHA_1.computeId(OBJ_TAG, UTF_8.encode(base)),
                         TestPack.createDelta(base.length(), 64, NO_BYTES));
-        ObjectId id = ObjectHasher.SHA_1.computeId(OBJ_TAG, UTF_8.encode(base.repeat(64)));
+        ObjectId id = ObjectFormat.SHA_1.computeId(OBJ_TAG, UTF_8.encode(base.repeat(64)));
 
         assertThatThrownBy(() -> pack.pushTag(openUpstream(), id))
                 .isInstanceOf(InvalidRequestException.class)

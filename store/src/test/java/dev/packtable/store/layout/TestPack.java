@@ -4,11 +4,11 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.format.EntryHeader;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.support.Codecs;
@@ -24,7 +24,7 @@ public final class TestPack {
     private int entryCount;
 
     public static ObjectId computeBlobId(byte[] content) {
-        return ObjectHasher.SHA_1.computeId(OBJ_BLOB, ByteBuffer.wrap(content));
+        return ObjectFormat.SHA_1.computeId(OBJ_BLOB, ByteBuffer.wrap(content));
     }
 
     public static byte[] deflate(byte[] content, int level) throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.EventPage;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Repository;
@@ -254,7 +255,10 @@ class AutomaticMaintenanceTest {
         for (int index = start; index < end; index++) {
             RepositoryName name = new RepositoryName("agent/task-" + index);
             if (index % 10 == 0) {
-                store.create(createSettings(name), index % 20 == 0 ? "%032x".formatted(index + 1) : null);
+                store.create(
+                        createSettings(name),
+                        ObjectFormat.SHA_1,
+                        index % 20 == 0 ? "%032x".formatted(index + 1) : null);
             } else {
                 store.fork(UPSTREAM, name);
             }

@@ -67,7 +67,7 @@ class CompactorTest {
         new TestPack()
                 .addObject(OBJ_BLOB, new byte[1])
                 .pushTag(
-                        fixture.createStore(fixture.tables, false, (_, _) -> wrongId)
+                        fixture.createStore(fixture.tables, false, (_, _, _) -> wrongId)
                                 .open(UPSTREAM),
                         wrongId);
         int pushCount = Threshold.COMPACTION_INPUT_COUNT.getDefaultValue();

@@ -137,7 +137,11 @@ class CachedCloneTest {
             this.runtime = runtime;
             caches = StoreCaches.create(runtime, HEAP_CACHE_BYTES, offHeapBytes);
             store = new TableRepositoryStore(
-                    fixture.tables, StoreFixture.createOptions(directory, false), runtime, caches, ObjectHasher.SHA_1);
+                    fixture.tables,
+                    StoreFixture.createOptions(directory, false),
+                    runtime,
+                    caches,
+                    ObjectHasher.DEFAULT);
         }
 
         CacheRefill refillCache() {

@@ -66,7 +66,7 @@ class ChunkRunTest {
                 StoreFixture.createOptions(directory, false),
                 runtime,
                 StoreCaches.create(runtime, 64 << 10),
-                ObjectHasher.SHA_1)) {
+                ObjectHasher.DEFAULT)) {
             store.create(client.store.open(UPSTREAM).getSettings());
             Random random = new Random(1);
             Map<String, String> files = new HashMap<>();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.proto.TrailerRecord;
 import dev.packtable.store.support.Codecs;
@@ -92,8 +93,13 @@ class PackHasherTest {
                 listener.handlePrefixEnd(index + 1);
             }
         };
-        var hasher =
-                new PackHasher(StoreFixture.RUNTIME, OutputStream.nullOutputStream(), pack, expected, replayTimeout);
+        var hasher = new PackHasher(
+                StoreFixture.RUNTIME,
+                ObjectFormat.SHA_1,
+                OutputStream.nullOutputStream(),
+                pack,
+                expected,
+                replayTimeout);
         pack.writeTo(hasher, chunkCount -> hasher.endPrefix(Codecs.encodeLongs(chunkCount)));
         return hasher;
     }

@@ -72,7 +72,7 @@ class SectionWriterTest {
                 StoreFixture.createOptions(directory, false),
                 runtime,
                 StoreCaches.create(runtime, 16 << 20),
-                ObjectHasher.SHA_1)) {
+                ObjectHasher.DEFAULT)) {
             store.open(UPSTREAM).planPack(request).writeTo(new CountingOutputStream(OutputStream.nullOutputStream()) {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {

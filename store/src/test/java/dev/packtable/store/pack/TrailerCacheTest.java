@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.support.Codecs;
@@ -47,6 +48,7 @@ class TrailerCacheTest {
     private static void assertTrailerIsSha1(TrailerCache cache, String content) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         byte[] trailer = cache.writeContent(
+                ObjectFormat.SHA_1,
                 (stream, listener) -> {
                     stream.write(content.getBytes(UTF_8));
                     listener.handlePrefixEnd(PackPrefix.WHOLE_PACK);

@@ -277,7 +277,7 @@ class BusyRepositoryTest {
                 });
 
         try (var store = fixture.createStore(
-                new Tables(fixture.chunks, laggingIndex, fixture.tables.metadata()), false, ObjectHasher.SHA_1)) {
+                new Tables(fixture.chunks, laggingIndex, fixture.tables.metadata()), false, ObjectHasher.DEFAULT)) {
             assertThat(store.open(UPSTREAM).findCommon(List.of(next, base))).containsExactlyInAnyOrder(next, base);
         }
     }

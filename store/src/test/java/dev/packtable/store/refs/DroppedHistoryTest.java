@@ -174,7 +174,7 @@ class DroppedHistoryTest {
     void snapshotOfClusterVersion3GetsCountsAtItsNextMerge() throws IOException {
         Tables tables = new Tables(
                 fixture.chunks, fixture.objectIndex, StoreFixture.withClusterVersion(fixture.tables.metadata(), 3));
-        try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
+        try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.DEFAULT)) {
             pushBranches(store, BRANCH_COUNT);
         }
         fixture.push(UPSTREAM, getBranch(0), ObjectId.zeroId());

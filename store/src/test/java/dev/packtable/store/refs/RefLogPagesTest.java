@@ -100,7 +100,7 @@ class RefLogPagesTest {
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .containsExactly(UPSTREAM);
 
-        try (var store = fixture.createStore(fixture.tables, false, ObjectHasher.SHA_1)) {
+        try (var store = fixture.createStore(fixture.tables, false, ObjectHasher.DEFAULT)) {
             store.createSalvager()
                     .salvagePool(readState().getId().pool(), ProgressListener.NONE, new SalvageListener() {
                         @Override

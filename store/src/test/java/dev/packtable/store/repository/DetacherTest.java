@@ -128,7 +128,7 @@ class DetacherTest {
     }
 
     private void resolveInterruptedDetaches() {
-        try (TableRepositoryStore store = fixture.createStore(fixture.tables, false, ObjectHasher.SHA_1)) {
+        try (TableRepositoryStore store = fixture.createStore(fixture.tables, false, ObjectHasher.DEFAULT)) {
             for (PoolId pool : listPoolsWithChunks()) {
                 services.metadata().write(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
                 store.createDetacher().resolveIfInterrupted(pool);

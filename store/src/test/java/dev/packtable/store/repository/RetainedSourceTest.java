@@ -268,7 +268,7 @@ class RetainedSourceTest {
     }
 
     private TableRepositoryStore createStore(Tables tables) {
-        return fixture.createStore(tables, false, ObjectHasher.SHA_1);
+        return fixture.createStore(tables, false, ObjectHasher.DEFAULT);
     }
 
     private InMemoryMetadataTable getMetadata() {

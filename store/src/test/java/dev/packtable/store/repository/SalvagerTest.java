@@ -13,6 +13,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Ref;
@@ -413,7 +414,7 @@ class SalvagerTest {
         waitForNextMillisecond();
         fixture.store.delete(FORK);
         RepositoryName restoredName = new RepositoryName("test/restored");
-        fixture.store.create(RepositorySettings.createDefault(restoredName), id);
+        fixture.store.create(RepositorySettings.createDefault(restoredName), ObjectFormat.SHA_1, id);
         fixture.push(restoredName, MAIN, base);
         rollback.run();
 
@@ -438,7 +439,7 @@ class SalvagerTest {
         waitForNextMillisecond();
         fixture.store.delete(FORK);
         RepositoryName restoredName = new RepositoryName("test/restored");
-        fixture.store.create(RepositorySettings.createDefault(restoredName), id);
+        fixture.store.create(RepositorySettings.createDefault(restoredName), ObjectFormat.SHA_1, id);
         PoolId restoredPool = fixture.getMemberId(restoredName).pool();
         rollback.run();
         fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
@@ -706,7 +707,7 @@ class SalvagerTest {
                 .extracting(Repository::getId)
                 .hasSize(expectedCount)
                 .doesNotHaveDuplicates()
-                .allSatisfy(id -> assertThatThrownBy(() -> fixture.store.create(settings, id))
+                .allSatisfy(id -> assertThatThrownBy(() -> fixture.store.create(settings, ObjectFormat.SHA_1, id))
                         .hasMessageContaining(id));
     }
 

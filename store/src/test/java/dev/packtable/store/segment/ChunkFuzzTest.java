@@ -149,7 +149,7 @@ public final class ChunkFuzzTest {
     private static TestObject readObject(ChunkStore chunks, ObjectLocation location) {
         int entry = location.entry();
         DataChunk chunk = new DataChunk(chunks.read(location.chunk().data()));
-        ObjectInfo info = ObjectInfo.parse(chunks.read(location.chunk().index()), entry);
+        ObjectInfo info = ObjectInfo.parse(chunks.read(location.chunk().index()), entry, ObjectFormat.SHA_1);
         assertThat(chunk.getNumber(entry)).isEqualTo(info.number());
         assertThat(location.type()).isEqualTo(info.type());
         // DataChunk.findExternalBase requires that every local base precedes its delta.

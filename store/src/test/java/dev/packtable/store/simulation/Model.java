@@ -71,7 +71,7 @@ final class Model {
         StoreOptions options = StoreFixture.createOptions(scratchDirectory, false);
         caches = StoreCaches.create(runtime, options.cacheBytes());
         Tables tables = new Tables(storage.chunks(), storage.objectIndex(), new ReadRecorder(storage.metadata()));
-        observer = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1);
+        observer = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.DEFAULT);
     }
 
     /** Returns the names that the workload uses, in order. */

@@ -4,6 +4,7 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.format.EntryHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -84,7 +85,7 @@ final class PackCodec implements AutoCloseable {
         List<ModelObject> bases = new ArrayList<>();
         for (int i = input.getInt(HEADER_BYTES - Integer.BYTES); i > 0; i--) {
             int offset = input.position();
-            EntryHeader header = EntryHeader.parse(input::get);
+            EntryHeader header = EntryHeader.parse(input::get, ObjectFormat.SHA_1);
             byte[] payload = inflatePayload(input, header.inflatedSize());
             ModelObject object;
             if (header.isDelta()) {

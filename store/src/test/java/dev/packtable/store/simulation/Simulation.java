@@ -319,7 +319,7 @@ final class Simulation {
                 hasOffHeapCache ? heapBytes : 0);
         createdCaches.add(caches);
         return new Frontend(
-                process, new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1), caches);
+                process, new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.DEFAULT), caches);
     }
 
     private void evictCache() {

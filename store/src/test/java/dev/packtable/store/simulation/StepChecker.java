@@ -71,7 +71,7 @@ final class StepChecker {
                 runtime,
                 StoreCaches.create(runtime, options.cacheBytes()),
                 new ScratchSpace(options.scratchDirectory(), runtime),
-                ObjectHasher.SHA_1);
+                ObjectHasher.DEFAULT);
         chunkStore = services.chunks();
         checkerFactory = pool -> new PoolChecker(pool, services, storage, graph, model);
     }

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -10,13 +11,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A SHA-1 whose state another process can resume. Not thread-safe. It is the JDK's own, since only that has the intrinsic,
+ * A SHA-1 or SHA-256 whose state another process can resume. Not thread-safe. It is the JDK's own, since only that has the intrinsic,
  * and the JDK has no API for its state. See journal/pack-checkpoints.md.
  */
-final class ResumableSha1 {
+final class ResumableDigest {
+    private static final String PACKAGE_PREFIX = "sun.security.provider.";
     private static final int BLOCK_BYTES = 64;
-    private static final int CHAINING_VALUE_BYTES = 20;
-    private static final Engine ENGINE = findEngine();
+    private static final Engine SHA_1 = findEngine("SHA", "SHA");
+    private static final Engine SHA_256 = findEngine("SHA2$SHA256", "SHA2");
 
     /** {@link MethodHandleProxies} needs a public interface. */
     public interface Updater {
@@ -31,45 +33,54 @@ final class ResumableSha1 {
             VarHandle partialBlock,
             VarHandle byteCount) {}
 
-    private final Object digest = ENGINE.constructor().get();
+    private final Engine engine;
+    private final Object digest;
+    private final int chainingValueBytes;
+
+    ResumableDigest(ObjectFormat format) {
+        engine = format == ObjectFormat.SHA_1 ? SHA_1 : SHA_256;
+        digest = engine.constructor().get();
+        chainingValueBytes = format.getIdLength();
+    }
 
     /** {@code state} is the result of {@link #saveState} after {@code byteCount} bytes. */
-    static ResumableSha1 resume(ByteString state, long byteCount) {
-        ResumableSha1 resumed = new ResumableSha1();
+    static ResumableDigest resume(ObjectFormat format, ByteString state, long byteCount) {
+        ResumableDigest resumed = new ResumableDigest(format);
         state.asReadOnlyByteBuffer().asIntBuffer().get(resumed.getChainingValue());
-        ENGINE.byteCount().set(resumed.digest, byteCount - byteCount % BLOCK_BYTES);
-        resumed.update(state.toByteArray(), CHAINING_VALUE_BYTES, (int) (byteCount % BLOCK_BYTES));
+        resumed.engine.byteCount().set(resumed.digest, byteCount - byteCount % BLOCK_BYTES);
+        resumed.update(state.toByteArray(), resumed.chainingValueBytes, (int) (byteCount % BLOCK_BYTES));
         return resumed;
     }
 
     void update(byte[] bytes, int offset, int length) {
-        ENGINE.updater().update(digest, bytes, offset, length);
+        engine.updater().update(digest, bytes, offset, length);
     }
 
-    /** Returns the five big-endian words of the chaining value, and then the bytes of the incomplete block. */
+    /** Returns the big-endian words of the chaining value, and then the bytes of the incomplete block. */
     ByteString saveState() {
-        int partialBytes = (int) ((long) ENGINE.byteCount().get(digest) % BLOCK_BYTES);
-        ByteBuffer state = ByteBuffer.allocate(CHAINING_VALUE_BYTES + partialBytes);
+        int partialBytes = (int) ((long) engine.byteCount().get(digest) % BLOCK_BYTES);
+        ByteBuffer state = ByteBuffer.allocate(chainingValueBytes + partialBytes);
         state.asIntBuffer().put(getChainingValue());
-        state.put(CHAINING_VALUE_BYTES, (byte[]) ENGINE.partialBlock().get(digest), 0, partialBytes);
+        state.put(chainingValueBytes, (byte[]) engine.partialBlock().get(digest), 0, partialBytes);
         return ByteString.copyFrom(state);
     }
 
     /** Must be the last call. */
     byte[] finishDigest() {
-        return ENGINE.finisher().apply(digest);
+        return engine.finisher().apply(digest);
     }
 
     private int[] getChainingValue() {
-        return (int[]) ENGINE.chainingValue().get(digest);
+        return (int[]) engine.chainingValue().get(digest);
     }
 
     @SuppressWarnings("unchecked") // engineDigest returns a byte[]
-    private static Engine findEngine() {
+    private static Engine findEngine(String className, String stateClassName) {
         try {
-            Class<?> type = Class.forName("sun.security.provider.SHA");
-            Class<?> base = type.getSuperclass();
-            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+            Class<?> type = Class.forName(PACKAGE_PREFIX + className);
+            Class<?> base = Class.forName(PACKAGE_PREFIX + "DigestBase");
+            Class<?> stateType = Class.forName(PACKAGE_PREFIX + stateClassName);
+            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(stateType, MethodHandles.lookup());
             MethodType updateType = MethodType.methodType(void.class, byte[].class, int.class, int.class);
             return new Engine(
                     MethodHandleProxies.asInterfaceInstance(
@@ -79,7 +90,7 @@ final class ResumableSha1 {
                     MethodHandleProxies.asInterfaceInstance(
                             Function.class,
                             lookup.findVirtual(base, "engineDigest", MethodType.methodType(byte[].class))),
-                    lookup.findVarHandle(type, "state", int[].class),
+                    lookup.findVarHandle(stateType, "state", int[].class),
                     lookup.findVarHandle(base, "buffer", byte[].class),
                     lookup.findVarHandle(base, "bytesProcessed", long.class));
         } catch (ReflectiveOperationException e) {
