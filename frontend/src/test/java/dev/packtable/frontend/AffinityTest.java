@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.affinity.AffinityConfig;
 import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.Timer;
 import java.net.InetAddress;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Four front ends of one zone, on the same tables. Each is reached by the others through a proxy. */
 final class AffinityTest extends FrontendTestBase {
     private static final int ZONE_SIZE = 4;
+    private static final String PUSH_ADVERTISEMENT = "/acme/app.git/info/refs?service=git-receive-pack";
 
     private final List<TestFrontend> zone = new ArrayList<>();
     private final List<FaultyProxy> proxies = new ArrayList<>();
@@ -66,6 +68,61 @@ final class AffinityTest extends FrontendTestBase {
         waitUntil(() -> countRequests(preferred, "fetch") == ZONE_SIZE);
         assertThat(countRequests(other, "push")).isZero();
         runGit("-C copy fsck --strict");
+    }
+
+    @Test
+    void forwardsAdvertisementOfPushAndClosesOnlyTheClientsConnection() throws Exception {
+        startZone();
+        int openCount = other.interceptor.openCount.get();
+
+        TestFrontend.Response response = other.sendGet(TestFrontend.ADMIN_TOKEN, PUSH_ADVERTISEMENT);
+
+        assertThat(response.assertStatus(200).getText())
+                .contains(runGit("-C work rev-parse HEAD") + " refs/heads/main");
+        assertThat(response.getHeader("Connection")).isEqualTo("close");
+        assertThat(other.interceptor.openCount).hasValue(openCount);
+        other.sendGet(TestFrontend.createToken(Permission.READ, "acme/app"), PUSH_ADVERTISEMENT)
+                .assertStatus(403);
+    }
+
+    @Test
+    void relaysRefusalOnceSeveralPeersCannotReadThePool() throws Exception {
+        startZone();
+        zone.forEach(member -> member.interceptor.injectFailure("open", new UnavailableException("injected")));
+
+        waitUntil(() -> zone.stream()
+                .filter(member -> !member.equals(preferred))
+                .anyMatch(member -> {
+                    int openCount = member.interceptor.openCount.get();
+                    TestFrontend.Response response =
+                            requestPushAdvertisement(member).assertStatus(503);
+                    assertThat(response.getText()).contains("injected");
+                    assertThat(response.getHeader("Retry-After")).isNotEmpty();
+                    return member.interceptor.openCount.get() == openCount;
+                }));
+    }
+
+    @Test
+    void servesLocallyWhenOnlyThePeerCannotReadThePool() throws Exception {
+        startZone();
+        preferred.interceptor.injectFailure("open", new UnavailableException("injected"));
+
+        requestPushAdvertisement(other).assertStatus(200);
+
+        assertThat(countForwards("refused")).isOne();
+    }
+
+    @Test
+    void relaysRateLimitOfPeer() throws Exception {
+        startZone();
+        preferred
+                .callApi("PUT", "/limits/subjects/admin", "{'requests_per_second': 0}")
+                .assertStatus(200);
+
+        assertThat(requestPushAdvertisement(other).assertStatus(429).getHeader("Retry-After"))
+                .isNotEmpty();
+
+        assertThat(countForwards("refused")).isZero();
     }
 
     @Test
@@ -273,6 +330,14 @@ final class AffinityTest extends FrontendTestBase {
             } else {
                 other = member;
             }
+        }
+    }
+
+    private static TestFrontend.Response requestPushAdvertisement(TestFrontend member) {
+        try {
+            return member.sendGet(TestFrontend.ADMIN_TOKEN, PUSH_ADVERTISEMENT);
+        } catch (Exception e) {
+            throw new AssertionError(e);
         }
     }
 

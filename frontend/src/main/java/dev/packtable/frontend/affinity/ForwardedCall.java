@@ -22,13 +22,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one request to a peer, and relays a successful response. Any refusal is left to this front end to repeat.
+ * Sends one request to a peer, and relays a successful response. A refusal is left to this front end to repeat, unless
+ * it is due to a rate limit or to slow storage.
  *
- * <p>A fetch can be served again until the client has a part of the response. The body of a push is sent only after the peer's
+ * <p>A read can be served again until the client has a part of the response. The body of a push is sent only after the peer's
  * {@code 100 Continue}. Until then it cannot take effect there, and from then on a failure leaves its outcome unknown.
  */
 final class ForwardedCall {
     private static final long DISCONNECT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Multiplies the failover timeout of a read while storage is slow. */
+    private static final int SLOW_STORAGE_TIMEOUT_FACTOR = 10;
 
     enum Outcome {
         RELAYED,
@@ -52,28 +56,30 @@ final class ForwardedCall {
 
     private final Exchange exchange;
     private final Peer peer;
+    private final boolean isStorageSlow;
     private final PoolLoad load;
     private final Timeouts timeouts;
     private boolean mayHaveTakenEffect;
     private boolean isSlow;
 
-    ForwardedCall(Exchange exchange, Peer peer, PoolLoad load, Timeouts timeouts) {
+    ForwardedCall(Exchange exchange, PeerSelector.Selection selection, PoolLoad load, Timeouts timeouts) {
         this.exchange = exchange;
-        this.peer = peer;
+        peer = selection.peer();
+        isStorageSlow = selection.isStorageSlow();
         this.load = load;
         this.timeouts = timeouts;
     }
 
-    /** Unless the result is {@link Outcome#RELAYED}, nothing has been sent to the client. */
-    Outcome forwardRequest(HttpRequest head, byte[] body, boolean isPush) throws IOException {
+    /** Unless the result is {@link Outcome#RELAYED}, nothing has been sent to the client, and this front end must serve it. */
+    Outcome forwardRequest(HttpRequest head, byte[] body, boolean isWrite) throws IOException {
         long deadlineNanos = System.nanoTime() + timeouts.failoverTimeout().toNanos();
         try {
             PeerConnection connection = peer.acquireConnection(deadlineNanos);
             try {
                 ByteBuf content = Unpooled.wrappedBuffer(body);
-                return isPush
+                return isWrite
                         ? forwardPush(connection, head, content, deadlineNanos)
-                        : forwardFetch(connection, head, content, deadlineNanos);
+                        : forwardRead(connection, head, content, deadlineNanos);
             } finally {
                 peer.releaseConnection(connection);
             }
@@ -93,10 +99,17 @@ final class ForwardedCall {
         }
     }
 
-    private Outcome forwardFetch(PeerConnection connection, HttpRequest head, ByteBuf body, long deadlineNanos)
+    private Outcome forwardRead(PeerConnection connection, HttpRequest head, ByteBuf body, long deadlineNanos)
             throws IOException {
         connection.send(new DefaultFullHttpRequest(
                 head.protocolVersion(), head.method(), head.uri(), body, head.headers(), EmptyHttpHeaders.INSTANCE));
+        if (!awaitResponse(connection, deadlineNanos)) {
+            long timeoutNanos =
+                    SLOW_STORAGE_TIMEOUT_FACTOR * timeouts.failoverTimeout().toNanos();
+            if (!isStorageSlow || !connection.awaitMessage(System.nanoTime() + timeoutNanos)) {
+                return Outcome.FAILED;
+            }
+        }
         return handleResponse(connection, connection.readHead(deadlineNanos));
     }
 
@@ -111,14 +124,21 @@ final class ForwardedCall {
             connection.send(new DefaultLastHttpContent(body));
             // A peer that cannot reach storage refuses a push only after many seconds, in which it should get no
             // others.
-            if (!connection.awaitMessage(
-                    System.nanoTime() + 2 * timeouts.failoverTimeout().toNanos())) {
-                isSlow = true;
-                peer.recordFailure(System.nanoTime(), "a push is slow");
-            }
+            var _ = awaitResponse(
+                    connection,
+                    System.nanoTime() + 2 * timeouts.failoverTimeout().toNanos());
             response = connection.readHead(awaitMessage(connection));
         }
         return handleResponse(connection, response);
+    }
+
+    /** Returns whether the response has started by {@code deadlineNanos}, and otherwise counts the peer as slow. */
+    private boolean awaitResponse(PeerConnection connection, long deadlineNanos) throws IOException {
+        isSlow = !connection.awaitMessage(deadlineNanos);
+        if (isSlow) {
+            peer.recordSlowness(System.nanoTime(), "a response is late");
+        }
+        return !isSlow;
     }
 
     private Outcome handleResponse(PeerConnection connection, HttpResponse response) throws IOException {
@@ -126,7 +146,7 @@ final class ForwardedCall {
         if (status.equals(HttpResponseStatus.OK)) {
             relayResponse(connection, response);
             if (!isSlow) {
-                peer.recordSuccess();
+                peer.recordSuccess(System.nanoTime());
             }
             return Outcome.RELAYED;
         }
@@ -134,8 +154,16 @@ final class ForwardedCall {
             throw new IOException("it answered " + status);
         }
         mayHaveTakenEffect = false;
-        if (status.code() == Problem.UNAVAILABLE || status.equals(HttpResponseStatus.MISDIRECTED_REQUEST)) {
+        if (status.equals(HttpResponseStatus.MISDIRECTED_REQUEST)) {
             peer.recordFailure(System.nanoTime(), "it answered " + status);
+        } else if (status.code() == Problem.UNAVAILABLE) {
+            peer.recordSlowness(System.nanoTime(), "it answered " + status);
+        }
+        if (status.code() == Problem.TOO_MANY_REQUESTS || (status.code() == Problem.UNAVAILABLE && isStorageSlow)) {
+            exchange.setStatus(status.code());
+            exchange.setHeader(HttpHeaderNames.RETRY_AFTER, response.headers().get(HttpHeaderNames.RETRY_AFTER));
+            relayResponse(connection, response);
+            return Outcome.RELAYED;
         }
         connection.skipBody(System.nanoTime() + timeouts.failoverTimeout().toNanos());
         return Outcome.REFUSED;
@@ -157,6 +185,9 @@ final class ForwardedCall {
             }
         } catch (IOException e) {
             output.discardBuffer();
+            if (!exchange.isCommitted()) {
+                exchange.setStatus(HttpResponseStatus.OK.code());
+            }
             throw e;
         }
     }

@@ -5,7 +5,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.FingerprintTrustManagerFactory;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -16,26 +15,25 @@ import org.slf4j.LoggerFactory;
 final class Peer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
     private static final int MAX_IDLE_CONNECTIONS = 32;
-    private static final Duration MIN_BACKOFF = Duration.ofSeconds(2);
-    private static final int MAX_BACKOFF_DOUBLINGS = 7;
 
     private final Registration registration;
     private final long seed;
     private final EventLoopGroup eventLoops;
+    private final Backoff failure;
+    private final Backoff slowness;
 
     /** The most recently used is first, so the peer's idle timeout closes those that are not needed. */
     private final Deque<PeerConnection> idleConnections = new ArrayDeque<>();
 
     private @Nullable SslContext tls;
     private boolean isClosed;
-    private int failureCount;
-    private volatile long retryNanos;
 
     Peer(Registration registration, EventLoopGroup eventLoops, long nowNanos) {
         this.registration = registration;
         this.eventLoops = eventLoops;
         seed = Rendezvous.computeSeed(registration.formatAddress());
-        retryNanos = nowNanos;
+        failure = new Backoff(nowNanos);
+        slowness = new Backoff(nowNanos);
     }
 
     Registration getRegistration() {
@@ -47,7 +45,11 @@ final class Peer implements AutoCloseable {
     }
 
     boolean isAvailable(long nowNanos) {
-        return nowNanos - retryNanos >= 0;
+        return !failure.isActive(nowNanos);
+    }
+
+    boolean isSlow(long nowNanos) {
+        return slowness.isActive(nowNanos);
     }
 
     /** Returns an idle connection, or opens one by {@code deadlineNanos}. */
@@ -66,17 +68,26 @@ final class Peer implements AutoCloseable {
         }
     }
 
-    synchronized void recordSuccess() {
-        failureCount = 0;
+    void recordSuccess(long nowNanos) {
+        failure.reset(nowNanos);
+        slowness.reset(nowNanos);
     }
 
-    /** Avoids the peer for a time that doubles with each failed retry. Requests that fail together count once. */
-    synchronized void recordFailure(long nowNanos, String reason) {
-        if (isAvailable(nowNanos)) {
-            Duration backoff = MIN_BACKOFF.multipliedBy(1L << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS));
-            retryNanos = nowNanos + backoff.toNanos();
-            LOG.info("forwarding nothing to the front end {} for {} s: {}", registration, backoff.toSeconds(), reason);
-        }
+    /** Records that the peer is unreachable, or takes no forwarded requests. */
+    void recordFailure(long nowNanos, String reason) {
+        failure.tryStart(nowNanos)
+                .ifPresent(duration -> LOG.info(
+                        "forwarding nothing to the front end {} for {} s: {}",
+                        registration,
+                        duration.toSeconds(),
+                        reason));
+    }
+
+    /** Records a delay or refusal that the peer or storage may have caused. {@link PeerSelector} tells them apart. */
+    void recordSlowness(long nowNanos, String reason) {
+        slowness.tryStart(nowNanos)
+                .ifPresent(duration -> LOG.info(
+                        "counting the front end {} as slow for {} s: {}", registration, duration.toSeconds(), reason));
     }
 
     @Override

@@ -15,8 +15,14 @@ record PeerSelector(long ownSeed, int coreCount, List<Peer> peers) {
     /** Of a front end's cores, for one pool's request threads. Its network threads, compiler, maintenance and clones need the rest. */
     private static final double MAX_POOL_SHARE = 0.125;
 
-    /** Forwarding must spare the other front ends at least this many cache misses for each one that remains. */
+    /** Forwarding a fetch must spare the other front ends at least this many cache misses for each one that remains. */
     private static final int MIN_CONCENTRATION = 4;
+
+    /** Each front end that takes pushes reads the changes of all others from the pool's leader, so halving them is worth a hop. */
+    private static final int MIN_PUSH_CONCENTRATION = 2;
+
+    /** @param isStorageSlow whether most preferred front ends of the pool are slow, so that another would be no faster */
+    record Selection(Peer peer, boolean isStorageSlow) {}
 
     /** Returns whether the zone is large enough for {@link #selectPeer} to return a peer. */
     boolean canForward() {
@@ -24,7 +30,7 @@ record PeerSelector(long ownSeed, int coreCount, List<Peer> peers) {
     }
 
     /** Returns nothing if this front end should serve the request. {@code localCoreCount} is from {@link PoolLoad#recordArrival}. */
-    Optional<Peer> selectPeer(long poolId, double localCoreCount, long nowNanos) {
+    Optional<Selection> selectPeer(long poolId, boolean isPush, double localCoreCount, long nowNanos) {
         List<Optional<Peer>> candidates = new ArrayList<>(List.of(Optional.empty()));
         for (Peer peer : peers) {
             if (peer.isAvailable(nowNanos)) {
@@ -33,14 +39,23 @@ record PeerSelector(long ownSeed, int coreCount, List<Peer> peers) {
         }
         double neededCount = localCoreCount * (peers.size() + 1) / (MAX_POOL_SHARE * coreCount);
         int preferredCount = (int) Math.min(neededCount, candidates.size()) + 1;
-        if (MIN_CONCENTRATION * preferredCount > candidates.size()) {
-            // The pool is so busy that every front end keeps it cached, and the hop would gain nothing.
+        if (candidates.size() < MIN_CONCENTRATION
+                || (isPush ? MIN_PUSH_CONCENTRATION : MIN_CONCENTRATION) * preferredCount > candidates.size()) {
             return Optional.empty();
         }
-        return Rendezvous.selectByRank(
+
+        int maxSlowCount = Math.max(1, preferredCount / 2);
+        List<Optional<Peer>> ranking = Rendezvous.selectFirst(
                 candidates,
                 candidate -> candidate.isPresent() ? candidate.get().getSeed() : ownSeed,
                 poolId,
-                ThreadLocalRandom.current().nextInt(preferredCount));
+                preferredCount + maxSlowCount);
+        List<Optional<Peer>> fastCandidates = ranking.stream()
+                .filter(candidate -> candidate.isEmpty() || !candidate.get().isSlow(nowNanos))
+                .toList();
+        boolean isStorageSlow = fastCandidates.size() < preferredCount;
+        return (isStorageSlow ? ranking : fastCandidates)
+                .get(ThreadLocalRandom.current().nextInt(preferredCount))
+                .map(peer -> new Selection(peer, isStorageSlow));
     }
 }

@@ -14,10 +14,10 @@ final class Rendezvous {
         return mix(address.hashCode());
     }
 
-    /** Returns the element of {@code candidates} that has {@code rank}, from 0, for {@code poolId}. */
-    static <T> T selectByRank(List<T> candidates, ToLongFunction<T> seedReader, long poolId, int rank) {
+    /** Returns the {@code count} elements of {@code candidates} that rank first for {@code poolId}, in that order. */
+    static <T> List<T> selectFirst(List<T> candidates, ToLongFunction<T> seedReader, long poolId, int count) {
         Comparator<T> byScore = Comparator.comparingLong(candidate -> mix(seedReader.applyAsLong(candidate) ^ poolId));
-        return candidates.stream().sorted(byScore).skip(rank).findFirst().orElseThrow();
+        return candidates.stream().sorted(byScore).limit(count).toList();
     }
 
     private static long mix(long value) {

@@ -34,7 +34,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides where an incremental fetch or a small push is served. Thread-safe. See journal/affinity.md. */
+/** Decides where an incremental fetch, a small push or the advertisement before a push is served. Thread-safe. See journal/affinity.md. */
 public final class RequestForwarder {
     /** The mean CPU time of the pool's requests, in nanoseconds, on the response to a forwarded request. */
     static final AsciiString COST_HEADER = AsciiString.cached("packtable-pool-cost");
@@ -61,9 +61,6 @@ public final class RequestForwarder {
 
     /** What this front end does with a request that it does not forward. */
     public interface LocalHandler {
-        /** Removes the content encoding. */
-        InputStream decodeBody(InputStream body) throws IOException;
-
         void serveRequest(InputStream body) throws IOException;
     }
 
@@ -106,17 +103,18 @@ public final class RequestForwarder {
         }
     }
 
+    /** Returns whether the request claims to be from a peer. A false claim is refused. */
+    public static boolean isForwarded(Exchange exchange) {
+        return exchange.getHeader(FORWARD_HEADER) != null;
+    }
+
     void setSelector(PeerSelector selector) {
         this.selector = selector;
     }
 
     /** Answers the POST of {@code call} through a peer, or else through {@code handler}. */
     public void serveRequest(Exchange exchange, GitCall call, LocalHandler handler) throws IOException {
-        String forwardHeader = exchange.getHeader(FORWARD_HEADER);
-        if (forwardHeader != null) {
-            PoolLoad load = acceptForwardedRequest(forwardHeader);
-            exchange.setHeader(COST_HEADER, load.getMeanCostNanos());
-            serveLocally(exchange, handler, exchange.getRequestBody(), load);
+        if (tryServeForwarded(exchange, handler)) {
             return;
         }
         long bodyBytes = exchange.getContentLength();
@@ -128,12 +126,42 @@ public final class RequestForwarder {
         RequestMemory.reserveInputMemory(bodyBytes);
         byte[] body = exchange.getRequestBody().readNBytes((int) bodyBytes);
         boolean isPush = call.service() == GitService.RECEIVE_PACK;
-        Route route = isPush || hasHaves(handler, body) ? findRoute(call.repositoryName()) : null;
+        Route route = isPush || hasHaves(exchange, body) ? findRoute(call.repositoryName()) : null;
+        serveOnRoute(exchange, call, route, body, handler);
+    }
+
+    /**
+     * Answers the GET that starts a push through a peer, or else through {@code handler}. A front end that served it would read
+     * all changes of the pool since its last one.
+     */
+    public void servePushAdvertisement(Exchange exchange, GitCall call, LocalHandler handler) throws IOException {
+        if (!tryServeForwarded(exchange, handler)) {
+            call.authorize();
+            Route route =
+                    selector.canForward() && exchange.getContentLength() == 0 ? findRoute(call.repositoryName()) : null;
+            serveOnRoute(exchange, call, route, new byte[0], handler);
+        }
+    }
+
+    private void serveOnRoute(Exchange exchange, GitCall call, @Nullable Route route, byte[] body, LocalHandler handler)
+            throws IOException {
         if (route == null) {
             handler.serveRequest(new ByteArrayInputStream(body));
-        } else if (!tryForward(exchange, route, body, isPush)) {
+        } else if (!tryForward(exchange, route, body, call.service() == GitService.RECEIVE_PACK)) {
             serveLocally(exchange, handler, new ByteArrayInputStream(body), route.load());
         }
+    }
+
+    /** Returns false if the request is from a client. */
+    private boolean tryServeForwarded(Exchange exchange, LocalHandler handler) throws IOException {
+        String forwardHeader = exchange.getHeader(FORWARD_HEADER);
+        if (forwardHeader == null) {
+            return false;
+        }
+        PoolLoad load = acceptForwardedRequest(forwardHeader);
+        exchange.setHeader(COST_HEADER, load.getMeanCostNanos());
+        serveLocally(exchange, handler, exchange.getRequestBody(), load);
+        return true;
     }
 
     private PoolLoad acceptForwardedRequest(String header) {
@@ -154,8 +182,8 @@ public final class RequestForwarder {
     }
 
     /** A poll needs nothing that is worth caching, and relaying a clone costs more than reading it from storage. */
-    private static boolean hasHaves(LocalHandler handler, byte[] body) throws IOException {
-        try (InputStream input = handler.decodeBody(new ByteArrayInputStream(body))) {
+    private static boolean hasHaves(Exchange exchange, byte[] body) throws IOException {
+        try (InputStream input = exchange.decodeBody(new ByteArrayInputStream(body))) {
             return new String(input.readNBytes(MAX_INSPECTED_BYTES), ISO_8859_1).contains("have ");
         }
     }
@@ -190,8 +218,9 @@ public final class RequestForwarder {
 
     private boolean tryForward(Exchange exchange, Route route, byte[] body, boolean isPush) throws IOException {
         long nowNanos = System.nanoTime();
-        Optional<Peer> peer = selector.selectPeer(route.poolId(), route.load().recordArrival(nowNanos), nowNanos);
-        if (peer.isEmpty() || !callPermits.tryAcquire()) {
+        Optional<PeerSelector.Selection> selection =
+                selector.selectPeer(route.poolId(), isPush, route.load().recordArrival(nowNanos), nowNanos);
+        if (selection.isEmpty() || !callPermits.tryAcquire()) {
             return false;
         }
         Outcome outcome = Outcome.FAILED;
@@ -200,9 +229,11 @@ public final class RequestForwarder {
             head.headers()
                     .remove(HttpHeaderNames.CONNECTION)
                     .remove(HttpHeaderNames.EXPECT)
-                    .set(FORWARD_HEADER, peer.get().getRegistration().secret() + " " + route.poolId());
-            outcome =
-                    new ForwardedCall(exchange, peer.get(), route.load(), timeouts).forwardRequest(head, body, isPush);
+                    .set(
+                            FORWARD_HEADER,
+                            selection.get().peer().getRegistration().secret() + " " + route.poolId());
+            outcome = new ForwardedCall(exchange, selection.get(), route.load(), timeouts)
+                    .forwardRequest(head, body, isPush && body.length > 0);
         } finally {
             callPermits.release();
             Objects.requireNonNull(outcomeCounters.get(outcome)).increment();

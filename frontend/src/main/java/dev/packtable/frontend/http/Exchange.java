@@ -3,6 +3,7 @@ package dev.packtable.frontend.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Latin1Strings;
@@ -21,11 +22,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request and its response. Not thread-safe. Parameters are byte strings, as the store's ref names are. */
@@ -114,6 +118,16 @@ public final class Exchange {
 
     public RequestBody getRequestBody() {
         return requestBody;
+    }
+
+    /** Removes the request's content encoding from {@code body}. */
+    public InputStream decodeBody(InputStream body) throws IOException {
+        return switch (requireNonNullElse(getHeader(HttpHeaderNames.CONTENT_ENCODING), "identity")) {
+            case "identity" -> body;
+            case "gzip", "x-gzip" -> new BufferedInputStream(new GZIPInputStream(body), 2_048);
+            default ->
+                throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Encoding must be gzip or identity");
+        };
     }
 
     public void setStatus(int status) {

@@ -17,14 +17,11 @@ import dev.packtable.frontend.request.ResponseStream;
 import dev.packtable.store.RepositoryName;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.zip.GZIPInputStream;
 
 /** The three endpoints under {@code /OWNER/NAME}, with or without {@code .git}. Thread-safe. */
 public final class SmartHttpRoutes {
@@ -64,8 +61,16 @@ public final class SmartHttpRoutes {
     private void serveAdvertisement(Exchange exchange) throws IOException {
         exchange.usePlainTextErrors();
         GitCall call = createCall(exchange, GitService.fromProgramName(exchange.getQueryParameter("service", "")));
+        preventPushResend(exchange, call);
+        if (call.service() == GitService.RECEIVE_PACK) {
+            forwarder.servePushAdvertisement(exchange, call, _ -> writeAdvertisement(exchange, call));
+        } else {
+            writeAdvertisement(exchange, call);
+        }
+    }
+
+    private void writeAdvertisement(Exchange exchange, GitCall call) throws IOException {
         try (GitSession session = openSession(exchange, call, exchange.getRequestBody(), "advertisement")) {
-            preventPushResend(exchange, call);
             session.writeAdvertisement();
             exchange.finish();
         }
@@ -79,21 +84,11 @@ public final class SmartHttpRoutes {
         if (!expectedType.equals(exchange.getHeader(HttpHeaderNames.CONTENT_TYPE))) {
             throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be " + expectedType);
         }
-        forwarder.serveRequest(exchange, call, new RequestForwarder.LocalHandler() {
-            @Override
-            public InputStream decodeBody(InputStream body) throws IOException {
-                return SmartHttpRoutes.decodeBody(exchange, body);
-            }
-
-            @Override
-            public void serveRequest(InputStream body) throws IOException {
-                serveLocally(exchange, call, body);
-            }
-        });
+        forwarder.serveRequest(exchange, call, body -> serveLocally(exchange, call, body));
     }
 
     private void serveLocally(Exchange exchange, GitCall call, InputStream body) throws IOException {
-        try (InputStream input = decodeBody(exchange, body);
+        try (InputStream input = exchange.decodeBody(body);
                 GitSession session = openSession(exchange, call, input, "result")) {
             if (PROBE_CONTENT_LENGTH.equals(exchange.getHeader(HttpHeaderNames.CONTENT_LENGTH))) {
                 preventPushResend(exchange, call);
@@ -113,7 +108,7 @@ public final class SmartHttpRoutes {
      * connection is lost, and the second copy of an applied push would be rejected. See journal/resent-push.md.
      */
     private static void preventPushResend(Exchange exchange, GitCall call) {
-        if (call.service() == GitService.RECEIVE_PACK) {
+        if (call.service() == GitService.RECEIVE_PACK && !RequestForwarder.isForwarded(exchange)) {
             exchange.disableKeepAlive();
         }
     }
@@ -148,15 +143,6 @@ public final class SmartHttpRoutes {
                 exchange.getRequest(),
                 call,
                 new GitStreams(input, output, body::isComplete, () -> body.awaitData(GitStreams.MIN_INPUT_PAUSE)));
-    }
-
-    private static InputStream decodeBody(Exchange exchange, InputStream body) throws IOException {
-        return switch (Objects.requireNonNullElse(exchange.getHeader(HttpHeaderNames.CONTENT_ENCODING), "identity")) {
-            case "identity" -> body;
-            case "gzip", "x-gzip" -> new BufferedInputStream(new GZIPInputStream(body), 2_048);
-            default ->
-                throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Encoding must be gzip or identity");
-        };
     }
 
     private static String formatContentType(GitService service, String messageKind) {

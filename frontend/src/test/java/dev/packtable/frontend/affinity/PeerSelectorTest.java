@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ final class PeerSelectorTest {
     private final List<Peer> zone = IntStream.range(0, ZONE_SIZE)
             .mapToObj(i -> new Peer(new Registration("192.0.2." + i, 7400, "id", "secret", null), null, 0))
             .toList();
+    private boolean isPush;
 
     @Test
     void allFrontEndsAgreeAndPoolsSpreadEvenly() {
@@ -58,6 +60,31 @@ final class PeerSelectorTest {
     }
 
     @Test
+    void forwardsPushesUntilPoolNeedsHalfOfZone() {
+        isPush = true;
+
+        assertThat(collectSelected(4.9 / ZONE_SIZE)).hasSize(20);
+        assertThat(collectSelected(5.1 / ZONE_SIZE)).containsExactly(zone.getFirst());
+    }
+
+    @Test
+    void replacesFewSlowPeersButKeepsPreferredOnesWhenMostAreSlow() {
+        double coreCount = 0.8 / ZONE_SIZE;
+        List<Peer> preferred = List.copyOf(collectSelected(coreCount));
+        assertThat(preferred).hasSize(4).doesNotContain(zone.getFirst());
+
+        preferred.subList(0, 2).forEach(peer -> peer.recordSlowness(0, "late"));
+        assertThat(collectSelected(coreCount)).hasSize(4).doesNotContainAnyElementsOf(preferred.subList(0, 2));
+        assertThat(findSelection(0, 7, coreCount, 0).filter(PeerSelector.Selection::isStorageSlow))
+                .isEmpty();
+
+        preferred.get(2).recordSlowness(0, "late");
+        assertThat(collectSelected(coreCount)).containsExactlyInAnyOrderElementsOf(preferred);
+        assertThat(findSelection(0, 7, coreCount, 0).orElseThrow().isStorageSlow())
+                .isTrue();
+    }
+
+    @Test
     void loadIsRateTimesCostAndDecays() {
         PoolLoad load = new PoolLoad(0);
         load.setMeanCostNanos(TimeUnit.MILLISECONDS.toNanos(5));
@@ -79,12 +106,18 @@ final class PeerSelectorTest {
     }
 
     private Peer select(int entryIndex, long poolId, double localCoreCount, long nowNanos) {
+        return findSelection(entryIndex, poolId, localCoreCount, nowNanos)
+                .map(PeerSelector.Selection::peer)
+                .orElse(zone.get(entryIndex));
+    }
+
+    private Optional<PeerSelector.Selection> findSelection(
+            int entryIndex, long poolId, double localCoreCount, long nowNanos) {
         Peer entry = zone.get(entryIndex);
         return new PeerSelector(
                         entry.getSeed(),
                         2,
                         zone.stream().filter(peer -> !peer.equals(entry)).toList())
-                .selectPeer(poolId, localCoreCount, nowNanos)
-                .orElse(entry);
+                .selectPeer(poolId, isPush, localCoreCount, nowNanos);
     }
 }
