@@ -47,7 +47,9 @@ public final class Lease implements AutoCloseable {
     enum Kind {
         MINOR(0),
         MAJOR(1),
-        INDEX_REBUILD(2);
+        INDEX_REBUILD(2),
+        /** Suffix 3 belongs to {@code PushPause}. */
+        OVERLAY_MERGE(4);
 
         private final long keySuffix;
 

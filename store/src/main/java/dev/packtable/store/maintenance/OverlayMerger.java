@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OverlayMerger {
     private static final Logger LOG = LoggerFactory.getLogger(OverlayMerger.class);
+    private static final String MERGE_TASK_KIND = "merge ref overlay";
 
     /** With reference counts, dropped history needs a merge only before GC. */
     private static final Duration DROPPED_HISTORY_DELAY = Duration.ofSeconds(1);
@@ -81,11 +82,7 @@ final class OverlayMerger {
                     .map(mark -> getMergeInterval().minus(mark.getAge(runtime)))
                     .filter(Duration::isPositive)
                     .orElse(Duration.ZERO);
-            tasks.schedule(
-                    "merge ref overlay",
-                    id,
-                    delay,
-                    () -> tryMergeIf(id, current -> current.getRecordVersion() == recordVersion));
+            tasks.schedule(MERGE_TASK_KIND, id, delay, () -> mergeUnlessReplaced(id, recordVersion));
         }
         if (hasDroppedHistory && state.hasSnapshots()) {
             scheduleMergeOfDroppedHistory(id, state.hasReferenceCounts() ? DROPPED_HISTORY_DELAY : Duration.ZERO);
@@ -109,6 +106,13 @@ final class OverlayMerger {
             LOG.info("a fork copies the ref overlay of {}, whose merge failed: {}", parent.getId(), e.getMessage());
         }
         return true;
+    }
+
+    /** While another merge runs, the pending repetition keeps each push from asking for the lease again. */
+    private void mergeUnlessReplaced(MemberId id, long recordVersion) {
+        if (!tryMergeIf(id, current -> current.getRecordVersion() == recordVersion)) {
+            tasks.schedule(MERGE_TASK_KIND, id, getMergeInterval(), () -> mergeUnlessReplaced(id, recordVersion));
+        }
     }
 
     private Duration getMergeInterval() {
@@ -182,13 +186,33 @@ final class OverlayMerger {
         });
     }
 
-    /** Returns false if this process is already merging the overlay of {@code id}. */
+    /** Returns false if another merge of the overlay of {@code id} is running. */
     private boolean tryMergeIf(MemberId id, Predicate<RepositoryState> isDue) {
-        return tryMerge(
-                        id,
-                        () -> RepositoryState.read(services, id)
-                                .filter(current -> !current.hasMoved() && isDue.test(current)))
-                != Outcome.ALREADY_RUNNING;
+        if (mergingMembers.contains(id)) {
+            return false;
+        }
+        Supplier<Optional<RepositoryState>> stateReader =
+                () -> RepositoryState.read(services, id).filter(current -> !current.hasMoved() && isDue.test(current));
+        Optional<RepositoryState> state = stateReader.get();
+        if (state.filter(this::needsLease).isEmpty()) {
+            return tryMerge(id, () -> state) != Outcome.ALREADY_RUNNING;
+        }
+        return Lease.tryAcquire(services.metadata(), runtime, id.pool(), Lease.Kind.OVERLAY_MERGE)
+                .map(lease -> {
+                    try (lease) {
+                        runtime.recordPath(RarePath.OVERLAY_MERGE_LEASED);
+                        return tryMerge(id, stateReader) != Outcome.ALREADY_RUNNING;
+                    }
+                })
+                .orElse(false);
+    }
+
+    /** Once a series lapses, every process that takes pushes would merge the large overlay, and all but one in vain. */
+    private boolean needsLease(RepositoryState state) {
+        return services.metadata().isEnabled(ClusterVersion.V4)
+                && runtime.exceeds(
+                        Threshold.UNLEASED_MERGE_REF_COUNT,
+                        state.listUnmergedOverlay().size());
     }
 
     private Outcome tryMerge(MemberId id, Supplier<Optional<RepositoryState>> stateReader) {

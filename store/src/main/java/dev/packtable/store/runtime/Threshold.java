@@ -50,6 +50,8 @@ public enum Threshold {
     DELTA_BASE_COUNT(16_384),
     /** More refs, in one push or in a repository's overlay, are stored as a layer. */
     OVERLAY_REF_COUNT(32),
+    /** A process takes a lease before it merges more refs of an overlay outside its own series. */
+    UNLEASED_MERGE_REF_COUNT(128),
     /** A fork first merges a larger overlay of branches and tags, so that it and later forks share those instead of copying them. */
     COPIED_REF_COUNT(4),
     /** Merges of a full overlay are this far apart. A push that takes less from its read to its commit does not retry for them. */

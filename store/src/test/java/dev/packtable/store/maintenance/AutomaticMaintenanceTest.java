@@ -19,8 +19,10 @@ import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.QueueCells;
+import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.CellKey;
@@ -125,6 +127,32 @@ class AutomaticMaintenanceTest {
 
         assertThat(getObjectCount()).isEqualTo(3);
         assertThat(countQueueCells()).isZero();
+    }
+
+    @Test
+    void largeOverlayIsMergedOnlyAfterAnotherProcessesLeaseHasExpired() throws IOException {
+        startFrontend(
+                runtime.getEpochMillis(),
+                Map.of(Threshold.OVERLAY_REF_COUNT, 2, Threshold.UNLEASED_MERGE_REF_COUNT, 2));
+        ByteString pool = table.partitions.stream()
+                .filter(partition -> partition.size() == Long.BYTES)
+                .findFirst()
+                .orElseThrow();
+        LeaseRecord lease = LeaseRecord.newBuilder()
+                .setExpiryEpochMillis(runtime.getEpochMillis() + 10_000)
+                .build();
+        table.write(
+                pool, List.of(), List.of(new Mutation.Put(Lease.Kind.OVERLAY_MERGE.getKey(), lease.toByteString())));
+        List<RangeQuery> overlay = List.of(PoolCell.REF.createQuery());
+        for (int i = 0; i < 3; i++) {
+            push(UPSTREAM, TOPIC + i, base);
+        }
+
+        runtime.advanceClock(Duration.ofSeconds(9));
+        assertThat(table.read(pool, overlay).cells().getFirst()).hasSize(4);
+        runtime.advanceClock(Duration.ofSeconds(3));
+
+        assertThat(table.read(pool, overlay).cells().getFirst()).isEmpty();
     }
 
     @Test
