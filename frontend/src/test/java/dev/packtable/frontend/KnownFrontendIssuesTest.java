@@ -7,7 +7,7 @@ import dev.packtable.table.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues of the Git protocol and the REST API. */
+/** The known issues of the Git protocol and the REST API. */
 final class KnownFrontendIssuesTest extends FrontendTestBase {
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)

@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues of pushes, fetches and deletions. */
+/** The known issues of pushes, fetches and deletions. */
 class KnownRequestIssuesTest {
 
     private static final int LAYER_TAG_COUNT = 1_000;

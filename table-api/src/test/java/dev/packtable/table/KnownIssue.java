@@ -4,7 +4,7 @@ import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.function.Executable;
 
 /**
- * The failure by which a test shows one of the README's known issues. A test with {@code
+ * The failure by which a test shows one of the known issues in the manual. A test with {@code
  * @ExpectedToFail(withExceptions = KnownIssue.class)} fails the build if it passes, or if it fails in any other way.
  */
 public final class KnownIssue extends AssertionError {

@@ -54,7 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues of GC, the sweep, detach, verify and salvage. */
+/** The known issues of GC, the sweep, detach, verify and salvage. */
 class KnownMaintenanceIssuesTest {
     @TempDir
     Path directory;

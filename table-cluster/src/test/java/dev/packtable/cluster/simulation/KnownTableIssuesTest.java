@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues of the replicated table that no other test class shows. */
+/** The known issues of the replicated table that no other test class shows. */
 class KnownTableIssuesTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
 
