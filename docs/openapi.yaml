@@ -24,6 +24,7 @@ paths:
               required: [name]
               properties:
                 fork_of: {type: string, description: The name of the parent.}
+                object_format: {$ref: "#/components/schemas/ObjectFormat"}
       responses:
         "201": {$ref: "#/components/responses/Repository"}
         default: {$ref: "#/components/responses/Problem"}
@@ -947,7 +948,8 @@ components:
         key: {type: string, readOnly: true}
         version: {type: integer, format: int64}
         value: {type: object, description: At most 128 KiB of JSON.}
-    ObjectId: {type: string, pattern: "^[0-9a-f]{40}$"}
+    ObjectId: {type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$"}
+    ObjectFormat: {type: string, enum: [sha1, sha256], default: sha1, description: Never changes. A fork has its parent's.}
     PageToken: {type: [string, "null"], description: Null on the last page.}
     Problem:
       type: object
@@ -983,6 +985,7 @@ components:
     Repository:
       $ref: "#/components/schemas/Settings"
       properties:
+        object_format: {$ref: "#/components/schemas/ObjectFormat"}
         size_bytes: {type: integer, description: The uncompressed size of all that the refs reach.}
         pool: {$ref: "#/components/schemas/Pool"}
         has_unconfirmed_settings: {type: boolean, description: Present after a tablet recovery. Only admins can then use the refs.}
@@ -1029,7 +1032,7 @@ components:
         peeled_id: {$ref: "#/components/schemas/ObjectId"}
         commit: {description: Only with commit=true., oneOf: [{$ref: "#/components/schemas/Commit"}, {type: "null"}]}
     RefUpdate:
-      description: An ID of 40 zeros stands for an absent ref.
+      description: An ID of 40 zeros, or 64 in a sha256 repository, stands for an absent ref.
       type: object
       required: [name, old_id, new_id]
       properties:

@@ -19,6 +19,7 @@ import dev.packtable.cli.support.Urls;
 import dev.packtable.cli.transfer.ExportCommand;
 import dev.packtable.cli.transfer.ImportCommand;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.table.UnavailableException;
@@ -74,6 +75,11 @@ public final class Main {
                 .registerConverter(Duration.class, createConverter(Durations::parse))
                 .registerConverter(ByteSize.class, createConverter(ByteSize::parse))
                 .registerConverter(RepositoryName.class, createConverter(RepositoryName::new))
+                .registerConverter(
+                        ObjectFormat.class,
+                        createConverter(name -> ObjectFormat.findByName(name)
+                                .orElseThrow(() ->
+                                        new IllegalArgumentException("the object format must be sha1 or sha256"))))
                 .registerConverter(URI.class, createConverter(Urls::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -24,6 +24,12 @@ public interface RepositoryStore extends AutoCloseable {
     OptionalLong findLikelyPoolId(RepositoryName name);
 
     /**
+     * Returns the format of the repository that has {@code name}, usually without a read, or any format if there is none. It is
+     * right unless a clock runs at the wrong rate, so the caller must check it against the repository before it changes anything.
+     */
+    ObjectFormat getLikelyObjectFormat(RepositoryName name);
+
+    /**
      * Creates an empty SHA-1 repository in a new pool.
      *
      * @throws NameTakenException here and in every other method, if the new name is in use

@@ -5,6 +5,7 @@ import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.EndpointOptions;
 import dev.packtable.cli.support.Json;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.HashMap;
@@ -32,8 +33,16 @@ public final class RepositoryCommand {
     }
 
     @Command(name = "create", description = "Create an empty private repository.")
-    void createRepository(@Mixin Target target) throws IOException, InterruptedException {
-        printJson(target.createClient().createRepository(target.name, null));
+    void createRepository(
+            @Mixin Target target,
+            @Option(
+                            names = "--object-format",
+                            paramLabel = "sha1|sha256",
+                            defaultValue = "sha1",
+                            description = "The hash function of its object IDs. Default: ${DEFAULT-VALUE}.")
+                    ObjectFormat format)
+            throws IOException, InterruptedException {
+        printJson(target.createClient().createRepository(target.name, null, ApiClient.formatCreationFields(format)));
     }
 
     @Command(name = "fork", description = "Create FORK in the pool of PARENT, with its branches and tags.")

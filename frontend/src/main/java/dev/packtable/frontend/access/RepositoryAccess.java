@@ -1,6 +1,7 @@
 package dev.packtable.frontend.access;
 
 import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -36,6 +37,11 @@ public final class RepositoryAccess {
         }
         grant.requireAuthenticated();
         throw grant.explainNotFound(name);
+    }
+
+    /** As {@link RepositoryStore#getLikelyObjectFormat}. The caller must have a grant for {@code name}. */
+    public ObjectFormat getLikelyObjectFormat(RepositoryName name) {
+        return store.getLikelyObjectFormat(name);
     }
 
     /** Opens a repository on which {@code grant} has {@code permission}. Being public does not count as one. */

@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a request that creates or updates a repository. An absent field keeps its value. */
@@ -20,6 +22,7 @@ record RepositoryChange(
         @Nullable String id,
         @Nullable String name,
         @Nullable String forkOf,
+        @Nullable String objectFormat,
         @Nullable String defaultBranch,
         @Nullable String defaultBranchBase64,
         @JsonProperty("public") @Nullable Boolean isPublic,
@@ -44,6 +47,12 @@ record RepositoryChange(
                 protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes),
                 maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes),
                 settings.isUnconfirmed() && !requireNonNullElse(confirmSettings, false));
+    }
+
+    Optional<ObjectFormat> findObjectFormat() {
+        return Optional.ofNullable(objectFormat)
+                .map(name -> ObjectFormat.findByName(name)
+                        .orElseThrow(() -> new InvalidRequestException("object_format must be sha1 or sha256")));
     }
 
     private String parseDefaultBranch() {

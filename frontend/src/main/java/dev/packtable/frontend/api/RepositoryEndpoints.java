@@ -46,7 +46,7 @@ final class RepositoryEndpoints {
         // Computed for a fork too, so that an invalid field is refused before the fork exists.
         RepositorySettings settings = change.applyTo(RepositorySettings.createDefault(name));
         Repository repository = change.forkOf() == null
-                ? store.create(settings, ObjectFormat.SHA_1, change.id())
+                ? store.create(settings, change.findObjectFormat().orElse(ObjectFormat.SHA_1), change.id())
                 : forkRepository(call.grant(), new RepositoryName(change.forkOf()), name, change);
         recordCreator(repository, call.grant());
         call.exchange().setStatus(HttpResponseStatus.CREATED.code());
@@ -82,8 +82,8 @@ final class RepositoryEndpoints {
         RepositoryName name = call.getRepositoryName();
         Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.ADMIN);
         RepositoryChange change = call.readBody(RepositoryChange.class);
-        if (change.forkOf() != null || change.id() != null) {
-            throw new InvalidRequestException("id and fork_of cannot be changed");
+        if (change.forkOf() != null || change.id() != null || change.objectFormat() != null) {
+            throw new InvalidRequestException("id, fork_of and object_format cannot be changed");
         }
         if (change.name() != null && !change.name().equals(name.value())) {
             // An import or restore ends with a rename, which brings back an existing name.
@@ -114,6 +114,11 @@ final class RepositoryEndpoints {
         Consumer<Repository> parentCheck = repository -> {
             if (!grant.canRead(repository)) {
                 throw new RepositoryNotFoundException(parent);
+            }
+            ObjectFormat format = repository.getObjectFormat();
+            if (change.findObjectFormat().orElse(format) != format) {
+                throw new InvalidRequestException(
+                        "object_format must be " + format.getName() + ", which is that of fork_of");
             }
         };
         return store.fork(parent, name, parentCheck, change::applyTo, change.id());

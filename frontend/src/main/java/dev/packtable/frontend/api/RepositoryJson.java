@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record RepositoryJson(
         String id,
         String name,
+        String objectFormat,
         String defaultBranch,
         @Nullable String defaultBranchBase64,
         @JsonProperty("public") boolean isPublic,
@@ -42,6 +43,7 @@ record RepositoryJson(
         return new RepositoryJson(
                 repository.getId(),
                 settings.name().value(),
+                repository.getObjectFormat().getName(),
                 Latin1Strings.toText(settings.defaultBranch()),
                 Latin1Strings.toBase64UnlessUtf8(settings.defaultBranch()),
                 settings.isPublic(),

@@ -115,15 +115,17 @@ public final class GitSession implements AutoCloseable {
         return protocol.getAccess().openListable(grant, call.repositoryName());
     }
 
-    /** A missing repository in the grant's scope is reported by the command that follows. */
+    /** Only the decision to ask for credentials, or a rate limit, needs a read. The command that follows reports a missing repository. */
     private ObjectFormat readObjectFormat() {
-        boolean isInScope = grant.allows(Permission.READ, call.repositoryName());
-        try {
+        if (!grant.allows(Permission.READ, call.repositoryName())) {
             return openRepository(Workload.SMALL).getObjectFormat();
-        } catch (RepositoryNotFoundException e) {
-            if (!isInScope) {
-                throw e;
-            }
+        }
+        try {
+            return permit.mayHaveRepositoryLimit()
+                    ? openRepository(Workload.SMALL).getObjectFormat()
+                    : protocol.getAccess().getLikelyObjectFormat(call.repositoryName());
+        } catch (RepositoryNotFoundException _) {
+            // A rate limit of another repository must not change this answer.
             return ObjectFormat.SHA_1;
         }
     }

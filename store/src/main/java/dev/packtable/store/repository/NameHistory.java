@@ -10,6 +10,7 @@ import static dev.packtable.store.repository.NameHistoryCells.parseJson;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.GrantIssuance;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
@@ -62,6 +63,7 @@ final class NameHistory {
     private final MetadataTable metadata;
     private final SharedCache cache;
     private final StoreRuntime runtime;
+    private final FormatHints formatHints;
 
     /** Reads the repository that has a name now. */
     private final Function<RepositoryName, Optional<RepositoryState>> holderReader;
@@ -73,18 +75,20 @@ final class NameHistory {
             MetadataTable metadata,
             SharedCache cache,
             StoreRuntime runtime,
+            FormatHints formatHints,
             Function<RepositoryName, Optional<RepositoryState>> holderReader) {
         this.metadata = metadata;
         this.cache = cache;
         this.runtime = runtime;
+        this.formatHints = formatHints;
         this.holderReader = holderReader;
     }
 
     /**
      * Adds the time, and the start of the name's use, to the {@code record} of a repository that is about to take its name. The
-     * caller has reserved that name, so any pending release has been committed.
+     * caller has reserved that name, so any pending release has been committed. Waits if the previous repository had another {@code format}.
      */
-    RepositoryRecord addNameTimes(RepositoryRecord record, String repositoryId) {
+    RepositoryRecord addNameTimes(RepositoryRecord record, String repositoryId, ObjectFormat format) {
         if (!metadata.isEnabled(ClusterVersion.V3)) {
             return record;
         }
@@ -93,7 +97,11 @@ final class NameHistory {
         RepositoryRecord.Builder result =
                 record.toBuilder().setNameEpochMillis(nameEpochMillis).clearNameStartMicros();
         if (isRecorded(name) && metadata.isEnabled(ClusterVersion.V4)) {
-            result.setNameStartMicros(Math.max(0, computeStart(readHistory(name), repositoryId, nameEpochMillis)));
+            HistoryRead read = readHistory(name);
+            if (read.getAssignment().hasOtherFormat(format)) {
+                formatHints.invalidateHints();
+            }
+            result.setNameStartMicros(Math.max(0, computeStart(read, repositoryId, nameEpochMillis)));
         }
         return result.build();
     }
@@ -117,7 +125,12 @@ final class NameHistory {
             Assignment stored = read.getAssignment();
             GrantIssuance creator = read.isOf(state.getPublicId()) ? stored.creator() : null;
             Assignment pending = new Assignment(
-                            state.getPublicId(), startMicros, creator, Math.max(startMicros, stored.endMicros()), true)
+                            state.getPublicId(),
+                            startMicros,
+                            creator,
+                            Math.max(startMicros, stored.endMicros()),
+                            true,
+                            state.getLoader().getObjectFormat() == ObjectFormat.SHA_256)
                     .withEnd(getReleaseMicros(), /* isPending= */ true);
             List<Mutation> mutations = List.of(
                     createJsonPut(getAssignmentKey(name), pending),

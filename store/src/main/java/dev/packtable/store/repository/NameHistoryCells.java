@@ -2,10 +2,12 @@ package dev.packtable.store.repository;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.GrantIssuance;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.proto.ExpiredNames;
 import dev.packtable.store.support.Codecs;
@@ -41,11 +43,17 @@ final class NameHistoryCells {
             long startMicros,
             @Nullable GrantIssuance creator,
             long endMicros,
-            boolean isEndPending) {
-        static final Assignment NONE = new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE, false);
+            boolean isEndPending,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasSha256Ids) {
+        static final Assignment NONE = new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE, false, false);
 
         Assignment withEnd(long nowMicros, boolean isPending) {
-            return new Assignment(repositoryId, startMicros, creator, Math.max(endMicros, nowMicros), isPending);
+            return new Assignment(
+                    repositoryId, startMicros, creator, Math.max(endMicros, nowMicros), isPending, hasSha256Ids);
+        }
+
+        boolean hasOtherFormat(ObjectFormat format) {
+            return !repositoryId.isEmpty() && hasSha256Ids != (format == ObjectFormat.SHA_256);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.packtable.store.repository;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.NameTakenException;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.StaleSnapshotException;
@@ -57,6 +58,7 @@ final class NameRegistry {
     private final SharedCache cache;
     private final StoreRuntime runtime;
     private final NameHistory history;
+    private final FormatHints formatHints;
     private final SharedReads sharedReads;
 
     NameRegistry(StoreServices services, Tables tables, SharedCache cache, StoreRuntime runtime) {
@@ -66,8 +68,13 @@ final class NameRegistry {
         this.cache = cache;
         this.runtime = runtime;
         sharedReads = new SharedReads(runtime);
+        formatHints = new FormatHints(metadata, cache, runtime);
         history = new NameHistory(
-                metadata, cache, runtime, name -> tryResolveName(name).map(ResolvedName::state));
+                metadata,
+                cache,
+                runtime,
+                formatHints,
+                name -> tryResolveName(name).map(ResolvedName::state));
     }
 
     RepositoryState getState(RepositoryName name) {
@@ -87,6 +94,21 @@ final class NameRegistry {
                     .ifPresent(layers -> runtime.startIoTask(() -> storeLikelyLayers(resolved.reservation(), layers)));
             return resolved.state();
         });
+    }
+
+    /** As {@link dev.packtable.store.RepositoryStore#getLikelyObjectFormat}. A list of the refs usually follows. */
+    ObjectFormat getLikelyFormat(RepositoryName name) {
+        return formatHints.getFormat(name, chunks.getDeletionFence(), () -> {
+            try {
+                return Optional.of(getStateForListing(name).getLoader().getObjectFormat());
+            } catch (RepositoryNotFoundException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    FormatHints getFormatHints() {
+        return formatHints;
     }
 
     private void storeLikelyLayers(Reservation reservation, RefSnapshot layers) {

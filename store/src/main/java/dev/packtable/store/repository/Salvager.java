@@ -253,7 +253,13 @@ public final class Salvager {
                     .setIsPublic(false)
                     .build();
             if (SettingsChanges.addChange(
-                            state.startWrite(), state, names.getHistory().addNameTimes(record, state.getPublicId()))
+                            state.startWrite(),
+                            state,
+                            names.getHistory()
+                                    .addNameTimes(
+                                            record,
+                                            state.getPublicId(),
+                                            state.getLoader().getObjectFormat()))
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
                 listener.onChange(new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));

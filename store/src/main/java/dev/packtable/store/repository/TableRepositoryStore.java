@@ -169,6 +169,11 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
+    public ObjectFormat getLikelyObjectFormat(RepositoryName name) {
+        return names.getLikelyFormat(name);
+    }
+
+    @Override
     public Repository create(RepositorySettings settings, ObjectFormat format, @Nullable String restoredId) {
         if (format != ObjectFormat.SHA_1 && !services.metadata().isEnabled(ClusterVersion.V4)) {
             throw new InvalidRequestException("the object format " + format.getName()
@@ -177,11 +182,12 @@ public final class TableRepositoryStore implements RepositoryStore {
         EventFeed.Notifier notifier = events.startChange();
         MemberId id = MemberId.createFirst(runtime);
         RepositoryRecord record = applySettings(startRecord(restoredId), settings);
+        names.getFormatHints().announceFormat(format);
         PoolTransaction.run(runtime, "creating " + settings.name(), _ -> {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
             List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells(format));
-            cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
+            cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id, format), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(cells::add);
             return services.metadata().write(id.pool(), reserved, cells).isApplied();
         });
@@ -269,7 +275,8 @@ public final class TableRepositoryStore implements RepositoryStore {
             write.require(reservation.requireUnfenced())
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .excludeFromGc(parent::getReachable)
-                    .add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
+                    .add(PoolCell.REPOSITORY.createPut(
+                            addNameTimes(record, id, parent.getLoader().getObjectFormat()), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(write::add);
 
             ids.reserveId(restoredId, id).forEach(write::require);
@@ -329,7 +336,9 @@ public final class TableRepositoryStore implements RepositoryStore {
                     var _ = ids.registerId(state);
                 }
                 write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
-                record = names.getHistory().addNameTimes(record, state.getPublicId());
+                record = names.getHistory()
+                        .addNameTimes(
+                                record, state.getPublicId(), state.getLoader().getObjectFormat());
                 releaseFinisher = names.getHistory().startRelease(state);
             }
             SettingsChanges.addChange(write, state, record);
@@ -488,8 +497,8 @@ public final class TableRepositoryStore implements RepositoryStore {
         }
     }
 
-    private RepositoryRecord addNameTimes(RepositoryRecord record, MemberId id) {
-        return names.getHistory().addNameTimes(record, RepositoryState.getPublicId(id, record));
+    private RepositoryRecord addNameTimes(RepositoryRecord record, MemberId id, ObjectFormat format) {
+        return names.getHistory().addNameTimes(record, RepositoryState.getPublicId(id, record), format);
     }
 
     private static RepositoryRecord.Builder startRecord(@Nullable String restoredId) {

@@ -73,6 +73,8 @@ public enum Threshold {
     CLOCK_MARGIN_SECONDS(5 * 60),
     /** The history of a name that was given up longer ago expires. */
     NAME_HISTORY_SECONDS(30 * 24 * 3600),
+    /** An instance uses its hints of object formats for this long after it has read their epoch. */
+    FORMAT_EPOCH_MILLIS(1000),
     /** The cells of the names' history that the sweep reads at once. */
     NAME_HISTORY_PAGE_SIZE(1000),
     /** The progress of a repository that was deleted longer ago expires from the event feed. */

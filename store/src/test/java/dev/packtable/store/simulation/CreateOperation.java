@@ -29,7 +29,7 @@ final class CreateOperation extends Operation {
 
     @Override
     void execute(RepositoryStore store) {
-        checkAcknowledged(store.create(settings));
+        checkAcknowledged(store.create(settings, graph.getFormat(), null));
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
@@ -39,6 +40,8 @@ final class FetchOperation extends Operation {
 
     @Override
     void execute(RepositoryStore store) throws IOException {
+        ObjectFormat advertised = store.getLikelyObjectFormat(name);
+        checkInvariant(advertised == graph.getFormat() || wasAbsent(name), "%s is advertised as %s", name, advertised);
         Snapshot snapshot = openSnapshot(store, name);
         ModelRepository state = snapshot.state();
         wants = state.refs().values().stream().distinct().toList();

@@ -25,7 +25,7 @@ final class ObjectGraph {
     private static final List<String> PATHS = List.of("a", "b", "d/a", "d/c", "d/e/a", "d/e/b", "f/a", "f/c");
 
     private final SeededRandom random;
-    private final ObjectFormat format = ObjectFormat.SHA_1;
+    private final ObjectFormat format;
     private final List<ModelObject> objects = new ArrayList<>();
     private final List<ModelObject> commits = new ArrayList<>();
     private final Map<ObjectId, ModelObject> objectsById = new HashMap<>();
@@ -33,7 +33,8 @@ final class ObjectGraph {
     private final List<String> baseTexts;
     private final int fileVersionCount;
 
-    ObjectGraph(SeededRandom random) {
+    ObjectGraph(SeededRandom random, ObjectFormat format) {
+        this.format = format;
         this.random = random;
         fileVersionCount = random.nextLogUniform(2, 50);
         baseTexts = Stream.generate(() -> random.longs(random.nextLogUniform(2, 150))
@@ -41,6 +42,10 @@ final class ObjectGraph {
                         .collect(Collectors.joining("\n")))
                 .limit(3)
                 .toList();
+    }
+
+    ObjectFormat getFormat() {
+        return format;
     }
 
     List<ModelObject> listObjects() {

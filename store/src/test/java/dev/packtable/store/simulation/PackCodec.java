@@ -4,7 +4,6 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.format.EntryHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -74,7 +73,7 @@ final class PackCodec implements AutoCloseable {
             }
             bases.add(object);
         }
-        output.write(Constants.newMessageDigest().digest(output.toByteArray()));
+        output.write(graph.getFormat().createDigest().digest(output.toByteArray()));
         return new Pack(output.toByteArray(), objects, ObjectSet.of(usedBases));
     }
 
@@ -85,7 +84,7 @@ final class PackCodec implements AutoCloseable {
         List<ModelObject> bases = new ArrayList<>();
         for (int i = input.getInt(HEADER_BYTES - Integer.BYTES); i > 0; i--) {
             int offset = input.position();
-            EntryHeader header = EntryHeader.parse(input::get, ObjectFormat.SHA_1);
+            EntryHeader header = EntryHeader.parse(input::get, graph.getFormat());
             byte[] payload = inflatePayload(input, header.inflatedSize());
             ModelObject object;
             if (header.isDelta()) {
@@ -102,7 +101,7 @@ final class PackCodec implements AutoCloseable {
             checkInvariant(!bases.contains(object), "the base %s follows its delta", object);
             objectsByOffset.put(offset, object);
         }
-        byte[] trailer = Constants.newMessageDigest().digest(Arrays.copyOf(bytes, input.position()));
+        byte[] trailer = graph.getFormat().createDigest().digest(Arrays.copyOf(bytes, input.position()));
         checkInvariant(input.equals(ByteBuffer.wrap(trailer)), "P3: the pack has a wrong trailer");
         return new Pack(bytes, ObjectSet.of(objectsByOffset.values()), ObjectSet.of(bases));
     }

@@ -5,7 +5,6 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.ProgressListener;
@@ -372,7 +371,7 @@ final class PushOperation extends Operation {
         ModelObject tip = graph.getObject(command.newId());
         // As in git, every repository may use the empty tree.
         if (graph.listObjects(tip.closure.subtract(available).subtract(pack.objects())).stream()
-                .anyMatch(object -> !object.id.equals(ObjectFormat.SHA_1.getEmptyTreeId()))) {
+                .anyMatch(object -> !object.id.equals(graph.getFormat().getEmptyTreeId()))) {
             return Optional.of("P6: the client has neither sent nor may read some objects");
         }
         if (command.name().startsWith(R_HEADS) && !tip.isCommit()) {

@@ -3,6 +3,7 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.simulation.Violation.checkInvariant;
 
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RequestContext;
@@ -16,6 +17,7 @@ import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.VersionRange;
 import dev.packtable.table.memory.InMemoryContentTable;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -102,7 +104,7 @@ final class Simulation {
                         ? VersionRange.SUPPORTED.max()
                         : random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
         Tables storage = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
-        ObjectGraph graph = new ObjectGraph(random);
+        ObjectGraph graph = new ObjectGraph(random, selectFormat(seed));
         List<RepositoryName> names = IntStream.range(0, random.nextInt(focus == Focus.ISOLATION ? 3 : 2, 6))
                 .mapToObj(i -> new RepositoryName("test/r" + i))
                 .toList();
@@ -178,6 +180,10 @@ final class Simulation {
                 runUntilSuccess(() -> workload.createValidPush(name));
             }
         }
+    }
+
+    private ObjectFormat selectFormat(long seed) {
+        return seed % 3 == 0 && metadata.isEnabled(ClusterVersion.V4) ? ObjectFormat.SHA_256 : ObjectFormat.SHA_1;
     }
 
     private boolean hasFewNumbers() {
