@@ -32,6 +32,11 @@ public record KeyRange(ByteString start, ByteString end) {
         return new KeyRange(key.concat(ZERO_BYTE), end);
     }
 
+    /** Returns whether this is a result of {@link #ofKey}. */
+    public boolean isSingleKey() {
+        return end.size() == start.size() + 1 && end.byteAt(start.size()) == 0 && end.startsWith(start);
+    }
+
     public boolean contains(ByteString key) {
         return KEY_ORDER.compare(start, key) <= 0 && (end.isEmpty() || KEY_ORDER.compare(key, end) < 0);
     }

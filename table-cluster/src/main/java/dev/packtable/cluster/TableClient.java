@@ -29,6 +29,7 @@ public final class TableClient implements AutoCloseable {
     private final EventLoops loops;
     private final ClusterConnection cluster;
     private final ClusterClock clock;
+    private final MetadataClient metadata;
     private final MetadataTable metadataTable;
     private final AdminClient admin;
 
@@ -49,7 +50,8 @@ public final class TableClient implements AutoCloseable {
                 random.nextLong(),
                 meters);
         clock = new ClusterClock(cluster, System::nanoTime);
-        metadataTable = new BlockingMetadataTable(new MetadataClient(cluster, random.nextLong()), clock);
+        metadata = new MetadataClient(cluster, loops, random.nextLong());
+        metadataTable = new BlockingMetadataTable(metadata, clock);
         admin = new AdminClient(cluster);
     }
 
@@ -135,6 +137,7 @@ public final class TableClient implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        metadata.close();
         credentials.close();
     }
 }

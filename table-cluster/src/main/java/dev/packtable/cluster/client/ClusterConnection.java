@@ -11,6 +11,7 @@ import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.Pong;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Slowness;
 import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.proto.Status;
@@ -64,7 +65,7 @@ public final class ClusterConnection implements NodeCaller {
     final HedgeDelays metadataReadHedgeDelays = new HedgeDelays(Duration.ofMillis(10));
     final HedgeDelays metadataWriteHedgeDelays = new HedgeDelays(Duration.ofMillis(25));
 
-    /** Limits the late metadata requests that followers pass on to a leader that has them already. */
+    /** Limits the late metadata writes that followers pass on to a leader that has them already. */
     final HedgeBudget forwardingBudget = new HedgeBudget();
 
     final ClientRecord self;
@@ -110,6 +111,12 @@ public final class ClusterConnection implements NodeCaller {
 
     boolean isInOwnZone(String nodeId) {
         return requireNonNull(getMap().findNode(nodeId)).getZone().equals(self.getZone());
+    }
+
+    /** Notes the leader that a successful {@code response} of {@code nodeId} names, or else that node itself. */
+    void recordLeader(long groupId, String nodeId, Response response) {
+        leaderIds.put(groupId, response.getLeaderId().isEmpty() ? nodeId : response.getLeaderId());
+        health.recordReply(nodeId);
     }
 
     long createId() {

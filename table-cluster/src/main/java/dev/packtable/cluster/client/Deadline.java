@@ -3,6 +3,7 @@ package dev.packtable.cluster.client;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** The time limit of one operation, and the growing delay between its retries. Confined to its scheduler. */
 final class Deadline {
@@ -12,6 +13,7 @@ final class Deadline {
     private final Scheduler scheduler;
     private final Duration timeout;
     private final long startNanos;
+    private Supplier<UnavailableException> pendingFailure = () -> createFailure("the table", "no response");
 
     Deadline(Scheduler scheduler, Duration timeout) {
         this.scheduler = scheduler;
@@ -40,6 +42,15 @@ final class Deadline {
     Duration getRetryDelay() {
         return Duration.ofNanos(
                 Math.clamp(getElapsedNanos() / 2, MIN_RETRY_DELAY.toNanos(), MAX_RETRY_DELAY.toNanos()));
+    }
+
+    void setPendingFailure(Supplier<UnavailableException> failure) {
+        pendingFailure = failure;
+    }
+
+    /** Describes what the operation is waiting for, for the others that have waited behind it. */
+    UnavailableException createPendingFailure() {
+        return pendingFailure.get();
     }
 
     UnavailableException createFailure(Object subject, Object reasons) {

@@ -1,29 +1,26 @@
 package dev.packtable.cluster.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.HashRange;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.Request;
+import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 
-/** What a client remembers about one metadata group. Thread-safe. */
+/** What a client remembers about one metadata group. Confined to the scheduler of its {@link MetadataClient}. */
 final class GroupSession {
     /** The writes whose outcomes the group may drop. */
-    final Queue<ByteString> finishedIds = new ConcurrentLinkedQueue<>();
+    final Queue<ByteString> finishedIds = new ArrayDeque<>();
+
+    final WriteWindow writeWindow = new WriteWindow();
 
     private final long groupId;
-    private final AtomicInteger depth;
-    private final AtomicReference<HistoryPosition> observed =
-            new AtomicReference<>(HistoryPosition.getDefaultInstance());
+    private int depth;
+    private HistoryPosition observed = HistoryPosition.getDefaultInstance();
 
     GroupSession(HashRange range) {
         groupId = range.groupId();
-        depth = new AtomicInteger(range.depth());
+        depth = range.depth();
     }
 
     /**
@@ -31,22 +28,21 @@ final class GroupSession {
      * request goes to a child, which would not notice that its parent had lost writes.
      */
     HashRange getRange() {
-        return new HashRange(groupId, depth.get());
+        return new HashRange(groupId, depth);
     }
 
     HistoryPosition getObserved() {
-        return requireNonNull(observed.get());
+        return observed;
     }
 
     void recordAnswer(long version, long termId, int answerDepth) {
-        HistoryPosition position = HistoryPosition.newBuilder()
-                .setVersion(version)
-                .setTermId(termId)
-                .build();
-        observed.updateAndGet(last -> version > last.getVersion() ? position : last);
-        if (answerDepth > depth.get()) {
-            depth.accumulateAndGet(answerDepth, Math::max);
+        if (version > observed.getVersion()) {
+            observed = HistoryPosition.newBuilder()
+                    .setVersion(version)
+                    .setTermId(termId)
+                    .build();
         }
+        depth = Math.max(depth, answerDepth);
     }
 
     Request.Builder newRequest() {

@@ -7,6 +7,7 @@ import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.ClusterVersion;
+import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * Delivers an idempotent request to the leader of a Raft group. It follows the replicas' hints, and asks the others
  * while the presumed leader does not respond, so a paused leader costs an election and not a call timeout.
  *
- * <p>A follower may forward the request, which reaches a leader that only this client cannot, and bypasses a
+ * <p>A follower may forward a write, which reaches a leader that only this client cannot, and bypasses a
  * connection that waits for a retransmission.
  */
 final class LeaderCall {
     private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(200);
 
     /** Content reads avoid a node that is this late. */
-    private static final Duration SLOW_NODE_DELAY = Duration.ofMillis(50);
+    static final Duration SLOW_NODE_DELAY = Duration.ofMillis(50);
 
     private final ClusterConnection cluster;
     private final Deadline deadline;
@@ -47,6 +48,9 @@ final class LeaderCall {
     /** The node that last answered as leader, or was last named as one. */
     private String leaderId;
 
+    /** The leader that the client's other calls knew when this one last looked. */
+    private String sharedLeaderId;
+
     private int nextHostIndex;
     private boolean indeterminate;
     private boolean retrying;
@@ -60,11 +64,13 @@ final class LeaderCall {
         leaderId = cluster.leaderIds.getOrDefault(
                 request.getTabletId(),
                 cluster.getMap().getTablet(request.getTabletId()).getHosts().getFirst());
+        sharedLeaderId = leaderId;
     }
 
     /** Fails with {@link UnavailableException} at the deadline, or {@link IllegalArgumentException} if rejected. */
     CompletableFuture<Response> start() {
         cluster.forwardingBudget.recordRequest();
+        deadline.setPendingFailure(this::createTimeoutError);
         sendRequest(isAnswering(leaderId) ? leaderId : selectHealthiestHost());
         return result;
     }
@@ -88,15 +94,20 @@ final class LeaderCall {
     private void sendRequest(@Nullable String presumedLeaderId) {
         Tablet group = cluster.getMap().getTablet(request.getTabletId());
         if (deadline.isExpired()) {
-            outstandingIds.forEach(nodeId -> errors.put(nodeId, "no response"));
-            if (!isAnswering(leaderId)) {
-                errors.putIfAbsent(leaderId, "the last known leader answers no ping");
-            }
-            result.completeExceptionally(deadline.createFailure(group, errors));
+            result.completeExceptionally(createTimeoutError());
             return;
         }
         if (deadline.getScheduler().hasElapsed(startNanos, SLOW_NODE_DELAY)) {
             outstandingIds.forEach(cluster.health::markSlow);
+        }
+        String knownLeaderId = cluster.leaderIds.getOrDefault(group.getId(), sharedLeaderId);
+        if (!knownLeaderId.equals(sharedLeaderId)) {
+            // Another call has found a new leader, so this copy needs no budget.
+            sharedLeaderId = knownLeaderId;
+            leaderId = knownLeaderId;
+            retrying = false;
+            sendRequest(knownLeaderId);
+            return;
         }
         if (retrying && !cluster.retries.tryAcquire(group.getId())) {
             scheduleRequest(deadline.getRetryDelay(), presumedLeaderId);
@@ -107,12 +118,21 @@ final class LeaderCall {
         scheduleRequest(Collections.min(List.of(hedgeDelay, MAX_HEDGE_DELAY)), null);
     }
 
+    private UnavailableException createTimeoutError() {
+        Map<String, String> reasons = new TreeMap<>(errors);
+        outstandingIds.forEach(nodeId -> reasons.put(nodeId, "no response"));
+        if (!isAnswering(leaderId)) {
+            reasons.putIfAbsent(leaderId, "the last known leader answers no ping");
+        }
+        return deadline.createFailure(cluster.getMap().getTablet(request.getTabletId()), reasons);
+    }
+
     /** The first copy for a leader that answers no ping needs no budget. */
     private boolean shouldForward(String nodeId) {
         boolean hasPendingCopy = !forwardingIds.isEmpty() || outstandingIds.contains(leaderId);
         return !forwardingIds.contains(nodeId)
                 && !nodeId.equals(leaderId)
-                && (request.hasMetadataRead() || request.hasMetadataWrite())
+                && request.hasMetadataWrite()
                 && cluster.getMap().isEnabled(ClusterVersion.V4)
                 && ((forwardingIds.isEmpty() && !isAnswering(leaderId))
                         || (hasPendingCopy && cluster.forwardingBudget.tryAcquire()));
@@ -122,7 +142,7 @@ final class LeaderCall {
     private void callNode(String nodeId, boolean mayForward) {
         Set<String> pendingIds = mayForward ? forwardingIds : outstandingIds;
         pendingIds.add(nodeId);
-        Request copy = mayForward ? request.toBuilder().setMayForward(true).build() : request;
+        Request copy = mayForward ? request.toBuilder().setAcceptsFollower(true).build() : request;
         long sentNanos = deadline.getScheduler().getNanoTime();
         deadline.getScheduler().onSuccess(cluster.call(nodeId, copy, deadline.getCallTimeout()), reply -> {
             if (result.isDone()) {
@@ -131,7 +151,6 @@ final class LeaderCall {
             pendingIds.remove(nodeId);
             if (reply.isOk()) {
                 hedgeDelays.recordLatency(deadline.getScheduler().getNanoTime() - sentNanos, 1);
-                cluster.health.recordReply(nodeId);
             }
             handleReply(nodeId, reply);
         });
@@ -165,7 +184,7 @@ final class LeaderCall {
         timer.cancel();
         if (reply.isOk()) {
             cluster.retries.recordSuccess(request.getTabletId());
-            cluster.leaderIds.put(request.getTabletId(), namedLeaderId.isEmpty() ? nodeId : namedLeaderId);
+            cluster.recordLeader(request.getTabletId(), nodeId, reply.response());
             result.complete(reply.response());
         } else if (reply.getStatus() == Status.INVALID) {
             result.completeExceptionally(

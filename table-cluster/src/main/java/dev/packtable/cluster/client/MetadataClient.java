@@ -11,36 +11,59 @@ import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.BatchedWrite;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.WriteResult;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** The operations of {@link MetadataTable}, asynchronously. Each is called and completes on the scheduler that it is given. */
+/**
+ * The operations of {@link MetadataTable}, asynchronously. Each is called and completes on the scheduler that it is given. The calls of
+ * reads and writes run on one shared scheduler, since they wait for each other, and must go on when a caller is interrupted.
+ */
 public final class MetadataClient {
     private static final int MAX_FINISHED_IDS_PER_WRITE = 64;
+    private static final String CLOSED_MESSAGE = "the table client is closed";
 
     private final ClusterConnection cluster;
     private final long clientId;
-    private final Map<Long, GroupSession> sessions = new ConcurrentHashMap<>();
+    private final Map<Long, GroupSession> sessions = new HashMap<>();
+    private final Scheduler sharedScheduler;
+    private final ReadCoalescer reads = new ReadCoalescer(
+            (partition, queries, deadline) -> submitRead(MetadataCodec.encodeRead(partition, queries), deadline));
+
+    /** Each action fails an operation that is running on the shared scheduler. */
+    private final Set<Runnable> abortActions = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean closed;
 
     /** The number of groups that the splits in the answers prove. The cached map may have fewer. */
     private final AtomicInteger observedGroupCount = new AtomicInteger();
 
     /** {@code clientId} must be random. */
-    public MetadataClient(ClusterConnection cluster, long clientId) {
+    public MetadataClient(ClusterConnection cluster, Scheduler sharedScheduler, long clientId) {
+        this.sharedScheduler = sharedScheduler;
         this.cluster = cluster;
         this.clientId = clientId;
     }
@@ -79,6 +102,32 @@ public final class MetadataClient {
         });
     }
 
+    /** Fails the running operations and all later ones. Called when the shared scheduler has stopped. */
+    public void close() {
+        closed = true;
+        abortActions.forEach(Runnable::run);
+    }
+
+    /** The result completes on {@code scheduler}. It fails with that of {@code abortFailure} if the client is closed meanwhile. */
+    private <T> CompletableFuture<T> runShared(
+            Scheduler scheduler,
+            Supplier<RuntimeException> abortFailure,
+            Function<Deadline, CompletableFuture<T>> operation) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable abort = () -> result.completeExceptionally(abortFailure.get());
+        abortActions.add(abort);
+        if (closed) {
+            result.completeExceptionally(new UnavailableException(CLOSED_MESSAGE));
+        } else {
+            Deadline deadline = cluster.startDeadline(sharedScheduler);
+            Futures.onCompletion(
+                    Done.asFuture().thenComposeAsync(_ -> operation.apply(deadline), sharedScheduler),
+                    result::complete,
+                    result::completeExceptionally);
+        }
+        return result.whenComplete((_, _) -> abortActions.remove(abort)).whenCompleteAsync((_, _) -> {}, scheduler);
+    }
+
     private CompletableFuture<GroupSession> openSession(Deadline deadline, ByteString partition) {
         return cluster.awaitMap(deadline).thenCompose(map -> {
             long groupId = map.getFirstGroupId(partition);
@@ -114,20 +163,37 @@ public final class MetadataClient {
     }
 
     public CompletableFuture<ReadResult> read(Scheduler scheduler, ByteString partition, List<RangeQuery> queries) {
-        return submitRead(MetadataCodec.encodeRead(partition, queries), cluster.startDeadline(scheduler));
+        return runShared(
+                        scheduler,
+                        () -> new UnavailableException(CLOSED_MESSAGE),
+                        deadline ->
+                                cluster.awaitMap(deadline).thenCompose(_ -> reads.read(partition, queries, deadline)))
+                .thenApply(answer -> MetadataCodec.decodeResult(answer, queries));
     }
 
-    private CompletableFuture<ReadResult> submitRead(MetadataRead.Builder read, Deadline deadline) {
+    private CompletableFuture<MetadataReadResult> submitRead(MetadataRead.Builder read, Deadline deadline) {
         return openSession(deadline, read.getPartition()).thenCompose(session -> {
             Request.Builder request = session.newRequest().setMetadataRead(read.setObserved(session.getObserved()));
-            return new LeaderCall(cluster, deadline, request).start().thenCompose(response -> {
+            return callReplicas(request, deadline).thenCompose(response -> {
                 MetadataReadResult result = response.getMetadataRead();
                 recordAnswer(session, result.getVersion(), result.getTermId(), result.getDepth());
                 return new HashRange(request.getTabletId(), result.getDepth()).contains(read.getPartition())
-                        ? CompletableFuture.completedFuture(MetadataCodec.decodeResult(result))
+                        ? CompletableFuture.completedFuture(result)
                         : submitRead(read, deadline);
             });
         });
+    }
+
+    private CompletableFuture<Response> callReplicas(Request.Builder read, Deadline deadline) {
+        if (!cluster.getMap().isEnabled(ClusterVersion.V4)) {
+            return new LeaderCall(cluster, deadline, read).start();
+        }
+        Attempt attempt = new Attempt(cluster, cluster.getMap().getTablet(read.getTabletId()), deadline);
+        return new MetadataReadCall(attempt, read)
+                .start(Long.hashCode(clientId))
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof RpcException
+                        ? callReplicas(read, deadline)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     public CompletableFuture<WriteResult> write(
@@ -150,7 +216,12 @@ public final class MetadataClient {
                 .setIdempotencyId(idempotencyId);
         boolean usesOutbox =
                 MetadataCodec.streamMutations(mutations, followers).anyMatch(Mutation.PutInOutbox.class::isInstance);
-        return routeWrite(write, usesOutbox, cluster.startDeadline(scheduler));
+        return runShared(
+                scheduler,
+                () -> new UnknownOutcomeException(CLOSED_MESSAGE, null),
+                deadline -> openSession(deadline, partition)
+                        .thenCompose(session ->
+                                session.writeWindow.run(deadline, () -> routeWrite(write, usesOutbox, deadline))));
     }
 
     private CompletableFuture<List<WriteResult>> routeWrite(
@@ -184,6 +255,7 @@ public final class MetadataClient {
                                         "the write may have been applied; " + failure.getMessage(), failure)
                                 : failure))
                 .thenCompose(response -> {
+                    session.writeWindow.recordBacklog(response.getPendingWriteCount());
                     WriteOutcome outcome = response.getWriteOutcome();
                     recordAnswer(session, outcome.getVersion(), outcome.getTermId(), outcome.getDepth());
                     if (outcome.getKind() == WriteOutcome.Kind.MOVED) {

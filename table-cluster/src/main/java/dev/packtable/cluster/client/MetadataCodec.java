@@ -3,7 +3,6 @@ package dev.packtable.cluster.client;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.MetadataCell;
 import dev.packtable.cluster.proto.MetadataRead;
-import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.VersionedRange;
 import dev.packtable.cluster.proto.WriteOutcome;
@@ -34,14 +33,16 @@ final class MetadataCodec {
         return read;
     }
 
-    static ReadResult decodeResult(MetadataReadResult result) {
-        List<List<VersionedCell>> cells = new ArrayList<>(result.getMatchesCount());
-        for (MetadataReadResult.Matches matches : result.getMatchesList()) {
-            cells.add(matches.getCellsList().stream()
+    static ReadResult decodeResult(ReadCoalescer.Answer answer, List<RangeQuery> queries) {
+        List<List<VersionedCell>> cells = new ArrayList<>(queries.size());
+        for (int index = 0; index < queries.size(); index++) {
+            long afterVersion = queries.get(index).afterVersion();
+            cells.add(answer.matches().get(index).getCellsList().stream()
+                    .filter(cell -> cell.getVersion() > afterVersion)
                     .map(cell -> new VersionedCell(cell.getKey(), cell.getValue(), cell.getVersion()))
                     .toList());
         }
-        return new ReadResult(result.getVersion(), cells);
+        return new ReadResult(answer.version(), cells);
     }
 
     static MetadataWrite.Builder encodeWrite(

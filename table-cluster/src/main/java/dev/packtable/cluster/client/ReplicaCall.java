@@ -5,6 +5,7 @@ import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.MissingCellException;
 import dev.packtable.table.UnavailableException;
@@ -40,6 +41,7 @@ abstract class ReplicaCall {
     private final Map<String, String> errors = new TreeMap<>();
     private final Set<String> lateIds = new HashSet<>();
     private int hedgedKeyCount;
+    private Scheduler.Timer hedgeTimer = Scheduler.Timer.NONE;
 
     ReplicaCall(Attempt attempt) {
         this.attempt = attempt;
@@ -59,6 +61,23 @@ abstract class ReplicaCall {
 
     HedgeDelays getHedgeDelays() {
         return attempt.cluster().hedgeDelays;
+    }
+
+    /** Returns whether {@code reply} is a successful one of a replica that has caught up. */
+    boolean isComplete(Reply reply) {
+        return reply.response().getComplete();
+    }
+
+    /** Returns whether all of the client's reads should avoid a replica that is late now. */
+    boolean isSlowIfLate() {
+        return true;
+    }
+
+    /** Throws the call's failure if no replica would answer otherwise. */
+    void checkRetryable(Reply reply) {
+        if (reply.getStatus() == Status.TOO_LARGE) {
+            throw new RpcException(Status.TOO_LARGE, reply.response().getError());
+        }
     }
 
     /** Returns a requested cell of which no replica has reported a good copy. */
@@ -96,6 +115,7 @@ abstract class ReplicaCall {
         }
         attempt.tablet().findDestination().ifPresent(remainingIds::addLast);
         hedgedKeyCount = keyCount;
+        attempt.deadline().setPendingFailure(this::createTimeoutError);
         for (int count = 0; count < initialCount; count++) {
             sendToNextReplica();
         }
@@ -117,9 +137,11 @@ abstract class ReplicaCall {
         if (remainingIds.isEmpty()) {
             return;
         }
-        attempt.getScheduler().schedule(getHedgeDelays().getDelay(hedgedKeyCount), () -> {
+        hedgeTimer = attempt.getScheduler().schedule(getHedgeDelays().getDelay(hedgedKeyCount), () -> {
             if (!result.isDone()) {
-                outstandingIds.forEach(attempt.cluster().health::markSlow);
+                if (isSlowIfLate()) {
+                    outstandingIds.forEach(attempt.cluster().health::markSlow);
+                }
                 lateIds.addAll(outstandingIds);
                 sendToNextReplica();
                 scheduleHedge();
@@ -149,7 +171,7 @@ abstract class ReplicaCall {
     }
 
     private void recordReadReply(String nodeId, Reply reply, long latencyNanos) {
-        if (reply.response().getComplete()) {
+        if (isComplete(reply)) {
             getHedgeDelays().recordLatency(latencyNanos, hedgedKeyCount);
             if (!lateIds.remove(nodeId)) {
                 getHedgeDelays().penalties.recordTimelyReply(nodeId);
@@ -160,9 +182,10 @@ abstract class ReplicaCall {
     }
 
     private void handleReply(String nodeId, Request request, Reply reply) {
-        if (reply.getStatus() == Status.TOO_LARGE) {
-            result.completeExceptionally(
-                    new RpcException(Status.TOO_LARGE, reply.response().getError()));
+        try {
+            checkRetryable(reply);
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
             return;
         }
         boolean answered = reply.isOk() && accept(nodeId, request, reply);
@@ -189,6 +212,7 @@ abstract class ReplicaCall {
                 lateIds.forEach(nodeId -> getHedgeDelays()
                         .penalties
                         .recordLoss(nodeId, attempt.getScheduler().getNanoTime()));
+                hedgeTimer.cancel();
                 result.complete(Done.DONE);
             }
         } catch (RuntimeException e) {
@@ -197,8 +221,10 @@ abstract class ReplicaCall {
     }
 
     private UnavailableException createTimeoutError() {
-        errors.keySet().removeAll(answeredIds);
-        UnavailableException timeout = attempt.deadline().createFailure(attempt.tablet(), errors);
+        Map<String, String> reasons = new TreeMap<>(errors);
+        reasons.keySet().removeAll(answeredIds);
+        outstandingIds.forEach(nodeId -> reasons.putIfAbsent(nodeId, "no response"));
+        UnavailableException timeout = attempt.deadline().createFailure(attempt.tablet(), reasons);
         return findMissingKey()
                 .filter(_ -> attempt.tablet().isWriteQuorum(answeredIds))
                 .<UnavailableException>map(key -> new MissingCellException(key, timeout))

@@ -122,7 +122,7 @@ final class Partition {
             if (missingKey == null) {
                 return;
             }
-            if (isSingleKey(keyRange)) {
+            if (keyRange.isSingleKey()) {
                 findCell(missingKey);
                 loadedRanges.add(keyRange);
                 return;
@@ -141,13 +141,6 @@ final class Partition {
             }
             loadPage(new KeyRange(missingKey, keyRange.end()), pageSize, remainingBytes.getAsLong());
         }
-    }
-
-    private static boolean isSingleKey(KeyRange range) {
-        int size = range.start().size();
-        return range.end().size() == size + 1
-                && range.end().byteAt(size) == 0
-                && range.end().startsWith(range.start());
     }
 
     private void prefetch() {
@@ -251,7 +244,7 @@ final class Partition {
 
     /** Returns the lowest key of {@code range} that is still not loaded, or null if all are. */
     private @Nullable ByteString loadStartOfRange(KeyRange range) {
-        if (isSingleKey(range)) {
+        if (range.isSingleKey()) {
             findCell(range.start());
             return null;
         }

@@ -58,6 +58,10 @@ public final class StateSummary {
         return record.getSizeBytes();
     }
 
+    public long getTermId() {
+        return termId;
+    }
+
     public HistoryPosition getPosition() {
         return HistoryPosition.newBuilder()
                 .setVersion(getVersion())

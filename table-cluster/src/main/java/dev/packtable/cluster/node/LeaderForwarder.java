@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
-/** Passes metadata requests on to a leader that their client cannot reach, or reaches late. Thread-safe. */
+/** Passes metadata writes on to a leader that their client cannot reach, or reaches late. Thread-safe. */
 final class LeaderForwarder {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_PENDING_BYTES = 8 << 20;
@@ -29,7 +29,7 @@ final class LeaderForwarder {
         this.caller = caller;
     }
 
-    /** The leader gets the request without {@code may_forward}, so that nodes with stale views cannot form a loop. */
+    /** The leader gets the request without {@code accepts_follower}, so that nodes with stale views cannot form a loop. */
     CompletableFuture<Reply> forward(String leaderId, Request request) {
         int sizeBytes = Math.max(MIN_REQUEST_BYTES, request.getSerializedSize());
         Semaphore availableBytes =
@@ -37,7 +37,7 @@ final class LeaderForwarder {
         if (!availableBytes.tryAcquire(sizeBytes)) {
             throw RpcException.ofRefusal("too many requests are being forwarded to " + leaderId);
         }
-        return caller.call(leaderId, request.toBuilder().clearMayForward().build(), TIMEOUT)
+        return caller.call(leaderId, request.toBuilder().clearAcceptsFollower().build(), TIMEOUT)
                 .thenApply(reply -> {
                     availableBytes.release(sizeBytes);
                     Response response = reply.response();

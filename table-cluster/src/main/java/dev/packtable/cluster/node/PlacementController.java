@@ -115,7 +115,7 @@ final class PlacementController {
     CompletableFuture<Done> updateMap(Consumer<MapEditor> edit) {
         MetadataRead.Builder read = MetadataRead.newBuilder();
         read.addQueriesBuilder().setLimit(1).getRangeBuilder().setStart(MAP_KEY).setVersion(installedVersion);
-        return raft.read(TabletMap.PLACEMENT_GROUP_ID, read.build())
+        return raft.read(TabletMap.PLACEMENT_GROUP_ID, read.build(), /* acceptsFollower= */ false)
                 .thenComposeAsync(
                         result -> {
                             for (MetadataCell cell : result.getMatches(0).getCellsList()) {

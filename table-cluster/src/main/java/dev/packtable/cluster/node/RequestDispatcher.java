@@ -3,7 +3,6 @@ package dev.packtable.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.content.ContentService;
-import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.placement.GroupSplitPlanner;
 import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.Tablet;
@@ -102,9 +101,11 @@ public final class RequestDispatcher implements RequestHandler {
                 switch (request.getBodyCase()) {
                     case RAFT -> request.getRaft();
                     case CONFIRM_TERM -> request.getConfirmTerm();
+                    case READ_INDEX -> request.getReadIndex();
                     case JOIN_GROUP -> request.getJoinGroup();
                     case METADATA_READ -> request.getMetadataRead();
-                    case METADATA_WRITE -> MetadataMessages.parseWrite(request.getMetadataWrite());
+                    // Only a leader that has room for the write parses it.
+                    case METADATA_WRITE -> request;
                     case WRITE_CELLS -> request.getWriteCells();
                     case READ_CELLS -> request.getReadCells();
                     case READ_ROWS -> request.getReadRows();
@@ -122,7 +123,7 @@ public final class RequestDispatcher implements RequestHandler {
 
     private CompletableFuture<Reply> dispatch(Request request) {
         long groupId = request.getTabletId();
-        if (request.getMayForward() && (request.hasMetadataRead() || request.hasMetadataWrite())) {
+        if (request.getAcceptsFollower() && request.hasMetadataWrite()) {
             Optional<String> leaderId = node.raft.probeRemoteLeader(groupId);
             if (leaderId.isPresent()) {
                 // The reply to a failure reads the state of the group.
@@ -149,14 +150,23 @@ public final class RequestDispatcher implements RequestHandler {
                 node.raft.admitMember(tablet, request.getJoinGroup());
                 yield OK;
             }
+            case READ_INDEX ->
+                node.raft
+                        .getReadIndex(groupId, request.getReadIndex())
+                        .thenApply(index -> Reply.of(Response.newBuilder().setReadIndex(index)));
             case METADATA_READ ->
                 node.raft
-                        .read(groupId, request.getMetadataRead())
-                        .thenApply(result -> Reply.of(Response.newBuilder().setMetadataRead(result)));
-            case METADATA_WRITE ->
-                node.raft
+                        .read(groupId, request.getMetadataRead(), request.getAcceptsFollower())
+                        .thenApply(result -> Reply.of(Response.newBuilder()
+                                .setMetadataRead(result)
+                                .setLeaderId(node.raft.findLeaderId(groupId).orElse(""))));
+            case METADATA_WRITE -> {
+                Response.Builder response =
+                        Response.newBuilder().setPendingWriteCount(node.raft.getPendingWriteCount(groupId));
+                yield node.raft
                         .write(groupId, request.getMetadataWrite())
-                        .thenApply(outcome -> Reply.of(Response.newBuilder().setWriteOutcome(outcome)));
+                        .thenApply(outcome -> Reply.of(response.setWriteOutcome(outcome)));
+            }
             case PING ->
                 CompletableFuture.completedFuture(Reply.of(
                         Response.newBuilder().setPong(node.answerPing(request.getPing(), request.getClusterId()))));

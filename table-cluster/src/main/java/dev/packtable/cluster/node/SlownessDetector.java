@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each round pings a few peers. Its sample is the time from when the round was due until the first reply from another
  * zone, which includes this process's wait for a CPU and excludes any one slow peer. The node compares its typical latency
- * with the highest ones of its peers, so neither distant zones nor an overload of the whole cluster make it slow.
+ * with the highest ones of its peers, so neither distant zones nor an overload of the whole cluster make it slow. Nor
+ * does its own load, which would follow its leaderships: a sample counts for less the more CPU time the scheduler has had.
  */
 final class SlownessDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
@@ -43,6 +44,9 @@ final class SlownessDetector {
     private static final int MIN_SLOW_RESPONSE_ROUND_COUNT = 3;
 
     private static final int MIN_SLOW_DISK_ROUND_COUNT = 10;
+
+    /** A scheduler that runs for this share of the time is saturated, since it shares a small machine with other threads. */
+    private static final double SATURATED_CPU_SHARE = 0.3;
 
     private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
     private static final int MIN_SLOW_ROUND_TRIP_COUNT = 5;
@@ -56,6 +60,9 @@ final class SlownessDetector {
 
     private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(320);
     private static final Duration RELAPSE_WINDOW = Duration.ofMinutes(10);
+
+    /** The time at which a round was scheduled, the scheduler's CPU time then, and the delay until the round is due. */
+    private record RoundStart(long scheduledNanos, long cpuNanos, long delayNanos) {}
 
     private final NodeContext context;
     private final Scheduler scheduler;
@@ -133,12 +140,19 @@ final class SlownessDetector {
     /** The delay is random, so that the rounds cannot stay in phase with periodic pauses. */
     private void scheduleRound(Duration meanDelay) {
         long delayNanos = meanDelay.toNanos() / 2 + context.random().nextLong(meanDelay.toNanos());
-        long dueNanos = scheduler.getNanoTime() + delayNanos;
+        RoundStart start = new RoundStart(scheduler.getNanoTime(), scheduler.getCpuNanos(), delayNanos);
         isNextRoundLate = meanDelay.equals(ROUND_INTERVAL);
-        roundTimer = scheduler.schedule(Duration.ofNanos(delayNanos), () -> runRound(dueNanos));
+        roundTimer = scheduler.schedule(Duration.ofNanos(delayNanos), () -> runRound(start));
     }
 
-    private void runRound(long dueNanos) {
+    /** Returns the time since the round was due, less the part that this node's load explains. */
+    private long measureDelayNanos(RoundStart start) {
+        long elapsedNanos = scheduler.getNanoTime() - start.scheduledNanos();
+        double cpuShare = (double) (scheduler.getCpuNanos() - start.cpuNanos()) / elapsedNanos;
+        return (long) ((elapsedNanos - start.delayNanos()) * Math.max(0, 1 - cpuShare / SATURATED_CPU_SHARE));
+    }
+
+    private void runRound(RoundStart start) {
         long roundTripLimitNanos = computeLimitNanos(
                 LatencyReport::hasRoundTripNanos,
                 LatencyReport::getRoundTripNanos,
@@ -151,10 +165,10 @@ final class SlownessDetector {
         slowRoundCount = hasSlowResponse || syncs.isAbove(syncLimitNanos) ? slowRoundCount + 1 : 0;
         boolean isSuspicious = slowRoundCount > 0
                 || slowRoundTripCount > 0
-                || scheduler.getNanoTime() - dueNanos > roundTripLimitNanos
+                || measureDelayNanos(start) > roundTripLimitNanos
                 || syncs.getPendingNanos() > syncLimitNanos;
         scheduleRound(isSuspicious ? SUSPICIOUS_ROUND_INTERVAL : ROUND_INTERVAL);
-        probePeers(dueNanos, slowRoundTripCount > 1 && slowness == Slowness.NOT_SLOW);
+        probePeers(start, slowRoundTripCount > 1 && slowness == Slowness.NOT_SLOW);
         if (slowRoundCount >= (hasSlowResponse ? MIN_SLOW_RESPONSE_ROUND_COUNT : MIN_SLOW_DISK_ROUND_COUNT)) {
             recordEvidence(
                     hasSlowResponse ? Slowness.SLOW_RESPONSE : Slowness.SLOW_DISK,
@@ -209,7 +223,7 @@ final class SlownessDetector {
         lastEvidenceNanos = scheduler.getNanoTime();
     }
 
-    private void probePeers(long dueNanos, boolean requestsSample) {
+    private void probePeers(RoundStart start, boolean requestsSample) {
         TabletMap map = mapSupplier.get();
         if (map.getEpoch() != peerIdsEpoch) {
             peerIdsEpoch = map.getEpoch();
@@ -230,7 +244,7 @@ final class SlownessDetector {
                 }
                 pongs.put(peerId, reply.response().getPong());
                 if (isInOtherZone(peerId) == hasOtherZone && !isSampled.getAndSet(true)) {
-                    roundTrips.add(scheduler.getNanoTime() - dueNanos);
+                    roundTrips.add(measureDelayNanos(start));
                 }
             });
         }

@@ -83,7 +83,7 @@ final class MembershipDriver {
         Runnable removal = () -> changeMembers(current, member, MembershipChangeMode.REMOVE_MEMBER);
         if (current.getVotingMembers().size() == TabletMap.REPLICATION_FACTOR) {
             scheduler.onCompletion(
-                    replica.confirmLeadership(),
+                    replica.getReads().confirmLeadership(),
                     _ -> removal.run(),
                     failure -> LOG.debug(
                             "group {}: the removal of {} will be retried", replica.getGroupId(), member, failure));

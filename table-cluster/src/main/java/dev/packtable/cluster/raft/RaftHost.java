@@ -9,6 +9,8 @@ import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.RaftEnvelope;
+import dev.packtable.cluster.proto.ReadIndex;
+import dev.packtable.cluster.proto.ReadIndexRequest;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
@@ -336,13 +338,24 @@ public final class RaftHost {
         }
     }
 
-    public CompletableFuture<MetadataReadResult> read(long groupId, MetadataRead read) {
-        return getGroup(groupId).replica().read(read);
+    public CompletableFuture<MetadataReadResult> read(long groupId, MetadataRead read, boolean acceptsFollower) {
+        return getGroup(groupId).replica().getReads().read(read, acceptsFollower);
+    }
+
+    public CompletableFuture<ReadIndex> getReadIndex(long groupId, ReadIndexRequest request) {
+        if (!context.network().isVerifiedBy(request.getSender().getNodeId())) {
+            throw RpcException.ofRefusal("the sender has not verified this node yet");
+        }
+        return getGroup(groupId).replica().getReads().getReadIndex(request);
     }
 
     /** {@code command} is a serialized {@link MetadataWrite}. */
     public CompletableFuture<WriteOutcome> write(long groupId, ByteString command) {
         return getGroup(groupId).replica().write(command);
+    }
+
+    public int getPendingWriteCount(long groupId) {
+        return getGroup(groupId).replica().getPendingWriteCount();
     }
 
     private Group getGroup(long groupId) {

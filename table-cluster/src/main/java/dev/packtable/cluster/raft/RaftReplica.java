@@ -9,8 +9,6 @@ import dev.packtable.cluster.proto.ConfirmTerm;
 import dev.packtable.cluster.proto.GroupSplit;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.JoinGroup;
-import dev.packtable.cluster.proto.MetadataRead;
-import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
@@ -54,11 +52,6 @@ final class RaftReplica implements Transport {
     /** On MicroRaft's clock, so 50 ms. The entries that are applied this soon after a commit record share the next one. */
     private static final long COMMIT_RECORD_DELAY_MILLIS = 100;
 
-    /** Up to this many reads are carried out while their leadership check is under way, and hold their results meanwhile. */
-    private static final int MAX_EARLY_READS = 256;
-
-    private static final int MAX_WAITING_READS = 16_384;
-
     private final long groupId;
     private final Endpoint endpoint;
     private final RaftNetwork network;
@@ -72,7 +65,7 @@ final class RaftReplica implements Transport {
     private final RaftStateMachine stateMachine;
     private final SplitGuard splitGuard;
     private final FirstElection firstElection;
-    private final LeadershipCheck leadershipCheck;
+    private final ReplicaReads reads;
     private final LeaderProbe leaderProbe;
     private final LeaderFlush leaderFlush = new LeaderFlush(this);
     private final RaftNode node;
@@ -87,7 +80,7 @@ final class RaftReplica implements Transport {
     private boolean commitRecordScheduled;
     private boolean diverged;
     private long uncommittedBytes;
-    private int waitingReadCount;
+    private int pendingWriteCount;
     private @Nullable Endpoint successor;
     private CompletableFuture<?> lastTransfer = Done.asFuture();
     private CompletableFuture<?> appendBarrier = Done.asFuture();
@@ -113,7 +106,7 @@ final class RaftReplica implements Transport {
         stateMachine = new RaftStateMachine(this, stored, runner, compactor, context);
         splitGuard = new SplitGuard(this, stateMachine);
         firstElection = new FirstElection(this, timing);
-        leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
+        reads = new ReplicaReads(this, runner, stateMachine, context);
         leaderProbe = new LeaderProbe(this, timing, context);
         node = RaftNode.newBuilder()
                 .setGroupId(groupId)
@@ -272,50 +265,15 @@ final class RaftReplica implements Transport {
         return timing.isStopped();
     }
 
-    /** Completes once a majority of the voters has answered. */
-    CompletableFuture<Done> confirmLeadership() {
-        checkLeader();
-        return leadershipCheck.confirm();
-    }
-
-    /**
-     * Completes on the scheduler. The state may be read before the leadership check ends: if that succeeds in this term, every
-     * write that was acknowledged before this call had been passed to the runner by then.
-     */
-    CompletableFuture<MetadataReadResult> read(MetadataRead read) {
-        checkLeader();
-        if (waitingReadCount >= MAX_WAITING_READS) {
-            throw RpcException.ofRefusal("too many reads are waiting");
-        }
-        int term = getTerm();
-        CompletableFuture<Done> confirmed = leadershipCheck.confirm();
-        CompletableFuture<StateRunner.ReadOutcome> outcome = waitingReadCount++ < MAX_EARLY_READS
-                ? runner.read(read)
-                : confirmed.thenCompose(_ -> runner.read(read));
-        return confirmed
-                .thenCompose(_ -> continueOnScheduler(outcome))
-                .whenComplete((_, _) -> waitingReadCount--)
-                .thenCompose(finished -> answerRead(read, term, finished));
+    ReplicaReads getReads() {
+        return reads;
     }
 
     private <T> CompletableFuture<T> continueOnScheduler(CompletableFuture<T> future) {
         return future.isDone() ? future : future.whenCompleteAsync((_, _) -> {}, scheduler);
     }
 
-    private CompletableFuture<MetadataReadResult> answerRead(
-            MetadataRead read, int term, StateRunner.ReadOutcome outcome) {
-        checkLeader();
-        if (term != getTerm()) {
-            throw RpcException.ofRefusal("the term changed during the read");
-        }
-        checkNotHalted();
-        MetadataReadResult result = outcome.result();
-        return result == null
-                ? halt(read.getObserved())
-                : completeWhenDurable(outcome.summary().getAppliedIndex(), result);
-    }
-
-    private <T> CompletableFuture<T> completeWhenDurable(long logIndex, T result) {
+    <T> CompletableFuture<T> completeWhenDurable(long logIndex, T result) {
         CompletableFuture<T> durable = new CompletableFuture<>();
         leaderFlush.runWhenSafe(logIndex, () -> durable.complete(result));
         return durable;
@@ -327,17 +285,18 @@ final class RaftReplica implements Transport {
      * <p>The replicas check the position again when they apply it. It may only have been ahead of this state, which skips
      * membership changes, whereas a snapshot can end at one. They do not check old terms, so those get an impossible version.
      */
-    private <T> CompletableFuture<T> halt(HistoryPosition position) {
+    <T> CompletableFuture<T> halt(HistoryPosition position) {
         HistoryPosition observed = getSummary().hasLostInOldTerm(position)
                 ? position.toBuilder().setVersion(Long.MAX_VALUE).build()
                 : position;
+        checkCanAppend();
         return append(MetadataWrite.newBuilder().setObserved(observed).build().toByteString())
                 .thenApply(_ -> {
                     throw createHaltedRefusal();
                 });
     }
 
-    private void checkNotHalted() {
+    void checkNotHalted() {
         if (getSummary().isHalted()) {
             throw createHaltedRefusal();
         }
@@ -351,6 +310,7 @@ final class RaftReplica implements Transport {
     CompletableFuture<WriteOutcome> write(ByteString command) {
         checkLeader();
         checkNotHalted();
+        checkCanAppend();
         HistoryPosition observed = MetadataMessages.parseWrite(command).getObserved();
         if (getSummary().hasLostInOldTerm(observed)) {
             return halt(observed);
@@ -363,16 +323,22 @@ final class RaftReplica implements Transport {
         });
     }
 
-    private CompletableFuture<WriteOutcome> append(ByteString command) {
+    private void checkCanAppend() {
         if (successor != null
                 || !appendBarrier.isDone()
                 || !limits.canAppend(
-                        log.getLastIndex() - getSummary().getAppliedIndex(),
+                        Math.max(
+                                pendingWriteCount,
+                                log.getLastIndex() - getSummary().getAppliedIndex()),
                         uncommittedBytes,
                         log.getLastIndex() - compactor.getRestartIndex())) {
             throw RpcException.ofRefusal("the leader cannot append now");
         }
+    }
+
+    private CompletableFuture<WriteOutcome> append(ByteString command) {
         uncommittedBytes += command.size();
+        pendingWriteCount++;
         CompletableFuture<Ordered<CompletableFuture<WriteOutcome>>> replicated =
                 node.replicate(new LogCommand(command));
         return replicated
@@ -384,7 +350,13 @@ final class RaftReplica implements Transport {
                                     Status.INDETERMINATE, "the leader stepped down before the write committed");
                 })
                 .thenCompose(committed -> continueOnScheduler(committed.getResult())
-                        .thenCompose(outcome -> completeWhenDurable(committed.getCommitIndex(), outcome)));
+                        .thenCompose(outcome -> completeWhenDurable(committed.getCommitIndex(), outcome)))
+                .whenComplete((_, _) -> pendingWriteCount--);
+    }
+
+    /** Includes the writes that MicroRaft has not appended yet. */
+    int getPendingWriteCount() {
+        return pendingWriteCount;
     }
 
     /** Appends the next split, with the present voters as the child's members. The state ignores a repeated one. */
@@ -478,6 +450,7 @@ final class RaftReplica implements Transport {
                 catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
                 timing.execute(() -> lastAppendTerm = envelope.getTerm());
                 deliver(dropExcessEntries(envelope));
+                reads.recordAppend();
             }
             default -> deliver(envelope);
         }

@@ -1,9 +1,9 @@
 package dev.packtable.cluster.rpc;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.packtable.cluster.proto.FrameHeader;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -98,7 +98,10 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
         buffer.writeInt(CHECKED_PREFIX_BYTES - Integer.BYTES + size).writeByte(CHECKSUMS_TAG);
         buffer.writeInt(computeChecksum(buffer.nioBuffer())).writeInt(0);
         try {
-            header.writeTo(new ByteBufOutputStream(buffer));
+            CodedOutputStream output = CodedOutputStream.newInstance(buffer.nioBuffer(CHECKED_PREFIX_BYTES, size));
+            header.writeTo(output);
+            output.flush();
+            buffer.writerIndex(CHECKED_PREFIX_BYTES + size);
             return buffer.setInt(HEADER_CHECKSUM_OFFSET, computeChecksum(buffer.nioBuffer(CHECKED_PREFIX_BYTES, size)));
         } catch (IOException e) {
             buffer.release();

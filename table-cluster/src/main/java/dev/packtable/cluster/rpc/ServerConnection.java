@@ -67,6 +67,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         return nodeId.equals(
                 switch (request.getBodyCase()) {
                     case RAFT -> request.getRaft().getSender().getNodeId();
+                    case READ_INDEX -> request.getReadIndex().getSender().getNodeId();
                     case JOIN_GROUP -> request.getJoinGroup().getEndpoint().getNodeId();
                     case PULL_HINTS -> request.getPullHints().getNodeId();
                     case PING ->

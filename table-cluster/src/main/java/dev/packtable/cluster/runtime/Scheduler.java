@@ -16,6 +16,11 @@ public interface Scheduler extends Executor {
 
     long getNanoTime();
 
+    /** Returns the CPU time of this scheduler's thread, or 0 if it is not measured. Must be called on that thread. */
+    default long getCpuNanos() {
+        return 0;
+    }
+
     /** Must be called on this scheduler's thread, unlike {@link #execute}. */
     Timer schedule(Duration delay, Runnable task);
 

@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Clients that put and delete many metadata cells. Each write of a partition is conditional on its step counter and follows
@@ -117,17 +118,24 @@ final class CellWorkload {
         }
         Runnable next = () ->
                 client.process.schedule(Duration.ofMillis(simulation.random.nextInt(100)), () -> repeatSteps(client));
-        client.process.onCompletion(
-                takeStep(client, simulation.random.nextInt(partitionCount)), _ -> next.run(), failure -> {
-                    if (!(failure instanceof UnavailableException || failure instanceof UnknownOutcomeException)) {
-                        throw new AssertionError(failure);
-                    }
-                    failures.add(failure);
-                    next.run();
-                });
+        int partitionIndex = simulation.random.nextInt(partitionCount);
+        // More reads than a client sends at once, so that some share a call.
+        int extraReadCount = simulation.random.nextInt(16) == 0 ? 6 : 0;
+        CompletableFuture<?>[] operations = Stream.concat(
+                        Stream.generate(() -> readCells(client, partitionIndex)).limit(extraReadCount),
+                        Stream.of(takeStep(client, partitionIndex)))
+                .toArray(CompletableFuture<?>[]::new);
+        client.process.onCompletion(CompletableFuture.allOf(operations), _ -> next.run(), failure -> {
+            if (!(failure instanceof UnavailableException || failure instanceof UnknownOutcomeException)) {
+                throw new AssertionError(failure);
+            }
+            failures.add(failure);
+            next.run();
+        });
     }
 
-    private CompletableFuture<Void> takeStep(SimulatedClient client, int partitionIndex) {
+    /** Returns all cells of the partition, and checks them. */
+    private CompletableFuture<List<VersionedCell>> readCells(SimulatedClient client, int partitionIndex) {
         int minimumStep = highestSteps[partitionIndex];
         long minimumVersion = highestVersions[partitionIndex];
         ByteString partition = getPartition(partitionIndex);
@@ -136,30 +144,46 @@ final class CellWorkload {
                 new KeyRange(drawKey(simulation.random), ByteString.EMPTY),
                 simulation.random.nextInt(20 * minimumStep / partitionCount + 1),
                 1 + simulation.random.nextInt(KEY_COUNT));
-        return client.metadata
-                .read(client.process, partition, List.of(query, RangeQuery.ofRange(KeyRange.ALL)))
-                .thenCompose(result -> {
-                    List<VersionedCell> cells = result.cells().getLast();
-                    int step = checkCells(partitionIndex, cells);
-                    assertThat(result.version()).as("VersionsNeverFall").isGreaterThanOrEqualTo(minimumVersion);
-                    assertThat(MetadataTable.getGeneration(result.version()))
-                            .as("OnlyRecoveriesSkipVersions")
-                            .isZero();
-                    highestVersions[partitionIndex] = Math.max(highestVersions[partitionIndex], result.version());
-                    assertThat(step).as("NoStaleMetadataRead").isGreaterThanOrEqualTo(minimumStep);
-                    assertThat(result.cells().getFirst())
-                            .as("QueriesAgree")
-                            .isEqualTo(cells.stream()
-                                    .filter(cell ->
-                                            query.range().contains(cell.key()) && cell.version() > query.afterVersion())
-                                    .limit(query.limit())
-                                    .toList());
-                    Condition unchanged = new Condition.NoneNewer(
-                            KeyRange.ALL, step == 0 ? 0 : cells.getFirst().version());
-                    return writeStep(client, partition, unchanged, createMutations(partitionIndex, step + 1))
-                            .thenAccept(outcome -> highestSteps[partitionIndex] =
-                                    Math.max(highestSteps[partitionIndex], outcome.isApplied() ? step + 1 : step));
-                });
+        List<RangeQuery> queries = List.of(
+                query, RangeQuery.ofChanges(KeyRange.ALL, query.afterVersion()), RangeQuery.ofRange(KeyRange.ALL));
+        return client.metadata.read(client.process, partition, queries).thenApply(result -> {
+            List<VersionedCell> cells = result.cells().getLast();
+            int step = checkCells(partitionIndex, cells);
+            assertThat(result.version()).as("VersionsNeverFall").isGreaterThanOrEqualTo(minimumVersion);
+            assertThat(MetadataTable.getGeneration(result.version()))
+                    .as("OnlyRecoveriesSkipVersions")
+                    .isZero();
+            highestVersions[partitionIndex] = Math.max(highestVersions[partitionIndex], result.version());
+            assertThat(step).as("NoStaleMetadataRead").isGreaterThanOrEqualTo(minimumStep);
+            assertThat(result.cells())
+                    .as("QueriesAgree")
+                    .isEqualTo(queries.stream()
+                            .map(each -> selectCells(cells, each))
+                            .toList());
+            return cells;
+        });
+    }
+
+    private static List<VersionedCell> selectCells(List<VersionedCell> cells, RangeQuery query) {
+        return cells.stream()
+                .filter(cell -> query.range().contains(cell.key()) && cell.version() > query.afterVersion())
+                .limit(query.limit())
+                .toList();
+    }
+
+    private static int getStep(List<VersionedCell> cells) {
+        return cells.isEmpty() ? 0 : Integer.parseInt(cells.getFirst().value().toStringUtf8());
+    }
+
+    private CompletableFuture<Void> takeStep(SimulatedClient client, int partitionIndex) {
+        return readCells(client, partitionIndex).thenCompose(cells -> {
+            int step = getStep(cells);
+            Condition unchanged = new Condition.NoneNewer(
+                    KeyRange.ALL, step == 0 ? 0 : cells.getFirst().version());
+            return writeStep(client, getPartition(partitionIndex), unchanged, createMutations(partitionIndex, step + 1))
+                    .thenAccept(outcome -> highestSteps[partitionIndex] =
+                            Math.max(highestSteps[partitionIndex], outcome.isApplied() ? step + 1 : step));
+        });
     }
 
     /** From cluster version 4, half of the steps are a batch with a follower that conflicts and one that does not. */
@@ -181,8 +205,7 @@ final class CellWorkload {
 
     /** Returns the step that {@code cells} belong to. */
     private int checkCells(int partitionIndex, List<VersionedCell> cells) {
-        int step =
-                cells.isEmpty() ? 0 : Integer.parseInt(cells.getFirst().value().toStringUtf8());
+        int step = getStep(cells);
         assertThat(cells.stream()
                         .map(cell -> Map.entry(cell.key(), cell.value()))
                         .toList())

@@ -56,7 +56,7 @@ class GrayFailureTest {
             if (request.getTabletId() == METADATA_GROUP_ID && request.getRaft().getKind() == RaftEnvelope.Kind.VOTE) {
                 electionTerms.add(request.getRaft().getTerm());
             }
-            forwardedCount += request.getMayForward() ? 1 : 0;
+            forwardedCount += request.getAcceptsFollower() && request.hasMetadataWrite() ? 1 : 0;
             return Duration.ZERO;
         };
     }
@@ -172,6 +172,16 @@ class GrayFailureTest {
             assertThat(listSlowNodes()).isEmpty();
         }
         assertThat(electionTerms).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.5})
+    void lateLeaderIsSlowOnlyIfItGetsLittleCpuTime(double cpuShare) {
+        startCluster(6);
+        leader.process.cpuShare = cpuShare;
+        inject(GrayFault.SLOW_CPU, leader);
+        probe.measureP99(MEASURED_TIME);
+        assertThat(listSlowNodes()).isEqualTo(cpuShare < 0.3 ? List.of(leader) : List.of());
     }
 
     @ParameterizedTest

@@ -245,21 +245,25 @@ class MetadataScenarioTest {
         leader.kill();
         follower.kill();
         List<CompletableFuture<String>> reads = new ArrayList<>();
+        List<CompletableFuture<?>> otherReads = new ArrayList<>();
         for (int count = 0; count < 500; count++) {
             reads.add(client.startGet());
+            otherReads.add(
+                    client.metadata.read(client.process, ByteString.copyFromUtf8("partition-" + count), List.of()));
             simulation.runFor(Duration.ofMillis(2));
         }
         Counter requests = cluster.meters.counter("packtable.storage.requests");
         double startCount = requests.count();
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(requests.count() - startCount)
-                .as("at most one round of 3 replicas per 10 ms")
-                .isBetween(50.0, 300.0);
+                .as("at most one round of 3 replicas per 25 ms")
+                .isBetween(20.0, 120.0);
 
         follower.start();
         simulation.runUntil("a read ends", () -> reads.stream().anyMatch(CompletableFuture::isDone));
         simulation.runFor(Duration.ofMillis(400));
         assertThat(reads).allSatisfy(read -> assertThat(read).isCompletedWithValue("value"));
+        assertThat(otherReads).allSatisfy(read -> assertThat(read).isCompleted());
     }
 
     @Test
@@ -279,14 +283,23 @@ class MetadataScenarioTest {
     @Test
     void leaderWithManyUncommittedWritesCanStartNewTerm() {
         client.putValue("old");
+        List<SimulatedClient> writers = IntStream.range(0, 50)
+                .mapToObj(index -> new SimulatedClient(cluster, "writer-" + index))
+                .toList();
+        writers.forEach(writer -> writer.putValue("old"));
+        long firstIndex = client.collectNodeReports()
+                .reports()
+                .getReplicaReport(cluster.initialMap.getTablet(METADATA_GROUP_ID), leader.id)
+                .getLastLogIndex();
         cluster.getNodesExcept(leader).forEach(SimulatedNode::kill);
-        List<CompletableFuture<WriteResult>> writes =
-                Stream.generate(() -> client.startPut("x")).limit(5000).toList();
+        List<CompletableFuture<WriteResult>> writes = writers.stream()
+                .flatMap(writer -> Stream.generate(() -> writer.startPut("x")).limit(100))
+                .toList();
         simulation.runFor(Duration.ofMillis(20));
-        client.process.kill();
+        writers.forEach(writer -> writer.process.kill());
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(writes).noneMatch(CompletableFuture::isDone);
-        assertThat(leader.getReport().getReplicas((int) METADATA_GROUP_ID).getLastLogIndex())
+        assertThat(leader.getReport().getReplicas((int) METADATA_GROUP_ID).getLastLogIndex() - firstIndex)
                 .isBetween(1000L, 1100L);
         follower.start();
         new SimulatedClient(cluster, "writer").putValue("new");

@@ -60,7 +60,7 @@ final class SimulatedClient {
                 cluster.meters);
         connection.startRefreshingMap(process);
         content = new ContentClient(connection, TABLE_NAME);
-        metadata = new MetadataClient(connection, simulation.random.nextLong());
+        metadata = new MetadataClient(connection, process, simulation.random.nextLong());
         admin = new AdminClient(connection);
         clock = new ClusterClock(connection, simulation::getNanoTime);
     }

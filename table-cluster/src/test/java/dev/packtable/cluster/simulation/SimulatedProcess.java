@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The scheduler of one node boot or client, which can be paused and killed. */
 final class SimulatedProcess implements Scheduler {
+    /** The share of the time since the start of the simulation that the process reports as CPU time. */
+    double cpuShare;
+
     private final Simulation simulation;
     private final Queue<Runnable> runnableTasks = new ArrayDeque<>();
     private final List<Runnable> overdueTimers = new ArrayList<>();
@@ -43,6 +46,11 @@ final class SimulatedProcess implements Scheduler {
     @Override
     public long getNanoTime() {
         return simulation.getNanoTime();
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return (long) (cpuShare * getNanoTime());
     }
 
     @Override

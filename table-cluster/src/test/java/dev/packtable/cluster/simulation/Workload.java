@@ -10,6 +10,7 @@ import dev.packtable.table.ExpectedCells;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -51,6 +52,7 @@ final class Workload {
     private final Simulation simulation;
     private final Map<Integer, Increment> committedIncrements = new HashMap<>();
     private final Set<Increment> rejectedIncrements = new HashSet<>();
+    private final List<SimulatedClient> clients = new ArrayList<>();
     private int highestCount;
     private int runningCount;
     private boolean stopping;
@@ -60,6 +62,7 @@ final class Workload {
         acknowledgedCells.addAll(cluster.client.writeNewCells(4));
         for (int index = 0; index < CLIENT_COUNT; index++) {
             SimulatedClient client = new SimulatedClient(cluster, getClientIds().get(index));
+            clients.add(client);
             runningCount += 2;
             repeat(client, this::incrementCounter);
             repeat(client, this::useContent);
@@ -88,7 +91,11 @@ final class Workload {
         }
         Runnable next = () -> client.process.schedule(
                 Duration.ofMillis(simulation.random.nextInt(300)), () -> repeat(client, operation));
-        client.process.onCompletion(operation.apply(client), _ -> next.run(), failure -> {
+        runOperation(client, operation.apply(client), next);
+    }
+
+    private static void runOperation(SimulatedClient client, CompletableFuture<?> operation, Runnable next) {
+        client.process.onCompletion(operation, _ -> next.run(), failure -> {
             if (!(failure instanceof UnavailableException || failure instanceof UnknownOutcomeException)) {
                 throw new AssertionError(failure);
             }
@@ -97,39 +104,51 @@ final class Workload {
     }
 
     CompletableFuture<Void> incrementCounter(SimulatedClient client) {
+        return readCounter(client).thenCompose(result -> {
+            Increment current = Increment.decode(result.findFirst(0));
+            Increment next = new Increment(current.count() + 1, simulation.random.nextLong());
+            Condition unchanged = new Condition.VersionEquals(
+                    SimulatedClient.KEY,
+                    result.findFirst(0).map(VersionedCell::version).orElse(0L));
+            return client.metadata
+                    .write(
+                            client.process,
+                            PARTITION,
+                            List.of(unchanged),
+                            List.of(new Mutation.Put(SimulatedClient.KEY, next.encode())))
+                    .handle((outcome, failure) -> {
+                        if (outcome != null && outcome.isApplied()) {
+                            recordCommitted(next);
+                            startReadAfterWrite();
+                        } else if (outcome != null || !(Futures.unwrap(failure) instanceof UnknownOutcomeException)) {
+                            check(
+                                    "OnlyDocumentedFailures",
+                                    outcome != null || Futures.unwrap(failure) instanceof UnavailableException);
+                            rejectedIncrements.add(next);
+                            check("RejectedWriteHasNoEffect", !next.equals(committedIncrements.get(next.count())));
+                        }
+                        return null;
+                    });
+        });
+    }
+
+    private CompletableFuture<ReadResult> readCounter(SimulatedClient client) {
         int minimumCount = highestCount;
         return client.metadata
                 .read(client.process, PARTITION, List.of(RangeQuery.ofKey(SimulatedClient.KEY)))
-                .thenCompose(result -> {
+                .thenApply(result -> {
                     Increment current = Increment.decode(result.findFirst(0));
                     check("NoStaleMetadataRead", current.count() >= minimumCount);
                     recordCommitted(current);
-                    Increment next = new Increment(current.count() + 1, simulation.random.nextLong());
-                    Condition unchanged = new Condition.VersionEquals(
-                            SimulatedClient.KEY,
-                            result.findFirst(0).map(VersionedCell::version).orElse(0L));
-                    return client.metadata
-                            .write(
-                                    client.process,
-                                    PARTITION,
-                                    List.of(unchanged),
-                                    List.of(new Mutation.Put(SimulatedClient.KEY, next.encode())))
-                            .handle((outcome, failure) -> {
-                                if (outcome != null && outcome.isApplied()) {
-                                    recordCommitted(next);
-                                } else if (outcome != null
-                                        || !(Futures.unwrap(failure) instanceof UnknownOutcomeException)) {
-                                    check(
-                                            "OnlyDocumentedFailures",
-                                            outcome != null || Futures.unwrap(failure) instanceof UnavailableException);
-                                    rejectedIncrements.add(next);
-                                    check(
-                                            "RejectedWriteHasNoEffect",
-                                            !next.equals(committedIncrements.get(next.count())));
-                                }
-                                return null;
-                            });
+                    return result;
                 });
+    }
+
+    /** Right after an acknowledgement, a follower is the likeliest to lack the write. */
+    private void startReadAfterWrite() {
+        SimulatedClient reader = simulation.pickRandom(clients);
+        runningCount++;
+        runOperation(reader, readCounter(reader), () -> runningCount--);
     }
 
     private void recordCommitted(Increment increment) {
