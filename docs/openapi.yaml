@@ -651,7 +651,7 @@ paths:
     post:
       operationId: replace_transfer_record
       summary: Replace the record of the given version, or create one with version 0.
-      description: The answer is 409 if the version differs, and 412 below cluster version 3.
+      description: The answer is 409 if the version differs.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/TransferRecord"}}}

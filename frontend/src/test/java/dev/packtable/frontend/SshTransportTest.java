@@ -61,13 +61,15 @@ final class SshTransportTest extends TransportTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void keyOpensNextRepositoryOfANameOnlyAfterItIsGrantedAgain(int clusterVersionAtGrant) throws Exception {
+    @ValueSource(booleans = {false, true})
+    void keyOpensNextRepositoryOfANameOnlyAfterItIsGrantedAgain(boolean isKeyOfClusterVersion2) throws Exception {
         var metadata = (InMemoryMetadataTable) frontend.metadata;
         String path = "/ssh-keys/" + keyId;
-        metadata.setClusterVersion(clusterVersionAtGrant);
-        frontend.callApi("PATCH", path, "{'repositories':['acme/app']}").assertStatus(200);
         metadata.setClusterVersion(3);
+        frontend.callApi("PATCH", path, "{'repositories':['acme/app']}").assertStatus(200);
+        if (isKeyOfClusterVersion2) {
+            removeGrantTime();
+        }
         runGit("ls-remote " + getUrl("acme/app"));
 
         frontend.callApi("DELETE", APP, "").assertStatus(204);
@@ -160,17 +162,6 @@ final class SshTransportTest extends TransportTestBase {
         waitUntil(() -> frontend.callApi("GET", "/usage", "")
                 .getText()
                 .matches("(?s).*\"robot\",\"request_count\":2,\"refusal_count\":1,[^,]+,\"sent_bytes\":[1-9].*"));
-    }
-
-    @Test
-    void idPatternNeedsClusterVersion3() throws Exception {
-        var metadata = (InMemoryMetadataTable) frontend.metadata;
-        String body = "{'repositories':['id:" + "1".repeat(32) + "']}";
-
-        metadata.setClusterVersion(2);
-        frontend.callApi("PATCH", "/ssh-keys/" + keyId, body).assertStatus(400);
-        metadata.setClusterVersion(3);
-        frontend.callApi("PATCH", "/ssh-keys/" + keyId, body).assertStatus(200);
     }
 
     @Test
@@ -455,6 +446,15 @@ final class SshTransportTest extends TransportTestBase {
         String commandLine = environment.get("GIT_SSH_COMMAND") + " -o SetEnv=GIT_PROTOCOL=version=2 -p "
                 + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-" + service + " acme/app.git";
         return new ProcessBuilder(commandLine.split(" ")).start();
+    }
+
+    private void removeGrantTime() {
+        String record = readKeyRecord().replaceFirst(",\"grant_micros\":\\d+", "");
+        assertThat(record).isNotEqualTo(readKeyRecord());
+        frontend.metadata.write(
+                ByteString.copyFromUtf8("ssh-key/" + keyId.charAt(0)),
+                List.of(),
+                List.of(new Mutation.Put(ByteString.copyFromUtf8(keyId), ByteString.copyFromUtf8(record))));
     }
 
     private String readKeyRecord() {

@@ -11,9 +11,13 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.store.proto.EventSource;
+import dev.packtable.store.refs.EventMarks;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -35,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
-@ValueSource(ints = {2, 3, 4})
+@ValueSource(ints = {3, 4})
 final class EventFeedTest {
     private static final String STAGING_NAME =
             "_import/00000000-0000-3000-8000-000000000000.00000000-0000-4000-8000-000000000000";
@@ -281,8 +285,7 @@ final class EventFeedTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void deletionPrecedesTheRestoreOfItsIdAfterFinalization(boolean isKilled) {
-        setClusterVersion(ClusterVersion.V3.getNumber());
+    void deletionPrecedesTheRestoreOfItsId(boolean isKilled) {
         String id = fixture.store.create(RepositorySettings.createDefault(FORK)).getId();
         readNewEvents();
         boolean hasMoreSteps = true;
@@ -307,8 +310,7 @@ final class EventFeedTest {
     }
 
     @Test
-    void pushOfAKilledFrontEndHasAnEventAfterFinalization() {
-        setClusterVersion(ClusterVersion.V3.getNumber());
+    void pushOfAKilledFrontEndHasAnEvent() {
         boolean hasMoreSteps = true;
         for (int step = 0; hasMoreSteps; step++) {
             String prefix = "step" + step;
@@ -335,7 +337,7 @@ final class EventFeedTest {
             try (var push = new PausedOperation(fixture, step, store -> createTags(store, UPSTREAM, prefix, 1))) {
                 hasMoreSteps = push.wasPaused();
                 createTags(fixture.store, FORK, "before", 1);
-                setClusterVersion(ClusterVersion.V3.getNumber());
+                setClusterVersion(ClusterVersion.V4.getNumber());
                 push.finish();
             }
             fixture.store.delete(FORK);
@@ -353,8 +355,7 @@ final class EventFeedTest {
     }
 
     @Test
-    void defaultBranchThatAPushChoosesFollowsThatPushAfterFinalization() throws IOException {
-        setClusterVersion(ClusterVersion.V3.getNumber());
+    void defaultBranchThatAPushChoosesFollowsThatPush() throws IOException {
         fixture.store.create(new RepositorySettings(FORK, null, false, false, List.of(), List.of()));
         readNewEvents();
         fixture.push(FORK, "refs/tags/first", tip);
@@ -425,6 +426,27 @@ final class EventFeedTest {
 
     private static void rename(RepositoryStore store, RepositoryName name, RepositoryName newName) {
         store.updateSettings(name, _ -> RepositorySettings.createDefault(newName));
+    }
+
+    /** Cluster version 2 put a mark into the repository's shard under "m", and a reader moved it to "c" to publish it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"m", "c"})
+    void markOfClusterVersion2IsPublishedOnce(String keyPrefix) throws IOException {
+        createTags(fixture.store, UPSTREAM, "unread", 1);
+        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
+        metadata.deletePartitions("tablet_outbox/");
+        assertThat(readNewEvents()).isEmpty();
+        EventSource source =
+                EventMarks.describeSource(RepositoryState.read(fixture.createServices(), fixture.getMemberId(UPSTREAM))
+                        .orElseThrow());
+        ByteString partition = ByteString.copyFromUtf8(
+                "event_feed/" + Math.floorMod(source.getRepositoryId().hashCode(), 16));
+        ByteString key = ByteString.copyFromUtf8(keyPrefix + "digest");
+        metadata.write(partition, List.of(), List.of(new Mutation.Put(key, source.toByteString())));
+
+        assertThat(readNewEvents()).extracting(Event::type).containsExactly(REF_UPDATE);
+
+        assertThat(metadata.readCell(partition, key)).isEmpty();
     }
 
     private List<Event> readNewEvents() {

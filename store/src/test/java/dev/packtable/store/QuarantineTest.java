@@ -96,7 +96,7 @@ class QuarantineTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {3, 4})
     void gcRemovesObjectsOfAPushThatFailedInItsCallback(int clusterVersion) throws IOException {
         ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(clusterVersion);
         crashDuringCallback(new SystemRuntime(fixture.metrics));
@@ -109,9 +109,17 @@ class QuarantineTest {
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
     }
 
+    @Test
+    void idOfClusterVersion2OpensNothing() throws IOException {
+        pushTip(
+                fixture.store,
+                id -> assertThat(fixture.store.open(UPSTREAM).openQuarantine(id.substring(0, 32)))
+                        .isEmpty());
+    }
+
     /** A push closes its quarantine before it commits. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {3, 4})
     void gcKeepsObjectsOfAQuarantineThatClosesDuringItsProbe(int clusterVersion) throws IOException {
         ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(clusterVersion);
         crashDuringCallback(new SystemRuntime(fixture.metrics));
@@ -217,21 +225,6 @@ class QuarantineTest {
 
         TestMaintenance.collectIfDue(fixture, oldPool);
         assertThat(fixture.createServices().readPool(oldPool)).isEmpty();
-    }
-
-    @Test
-    void detachBeforeVersion3RefusesPendingPush() {
-        ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(2);
-
-        assertThatThrownBy(() -> pushTip(fixture.store, id -> {
-                    assertThat(id).hasSize(32);
-                    assertReadable(id, tip);
-                    fixture.runMaintenance(UPSTREAM, DETACH);
-                }))
-                .isInstanceOf(UnavailableException.class)
-                .hasMessageContaining("detached");
-
-        assertThat(fixture.store.open(UPSTREAM).findRef(NEW_BRANCH)).isEmpty();
     }
 
     @Test

@@ -102,11 +102,10 @@ class RepositoryIdentityTest {
         }
     }
 
+    /** Cluster version 2 had no registry of IDs. */
     private void runAtVersion2(Runnable task) {
-        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
-        metadata.setClusterVersion(2);
         task.run();
-        metadata.setClusterVersion(3);
+        ((InMemoryMetadataTable) fixture.tables.metadata()).deletePartitions("repository_id/");
     }
 
     private static void assertIdIsRefused(RepositoryStore store, String id) {

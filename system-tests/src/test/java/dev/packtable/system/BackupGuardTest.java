@@ -12,6 +12,7 @@ import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.table.KnownIssue;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,12 +34,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** No command omits, deletes or revives data and then exits with 0. */
 class BackupGuardTest extends BackupTestBase {
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void pruneKeepsNewestSnapshotOfEachCluster(int clusterVersion) throws Exception {
-        otherCluster.setClusterVersion(clusterVersion);
+    @ValueSource(booleans = {false, true})
+    void pruneKeepsNewestSnapshotOfEachCluster(boolean hasVersion1Snapshots) throws Exception {
+        otherCluster.setClusterVersion(3);
         otherCluster.run("import", sourceDirectory);
         otherCluster.run("backup", "create", outputDirectory);
         otherCluster.run("backup", "create", outputDirectory);
+        if (hasVersion1Snapshots) {
+            for (String id : listSnapshotIds()) {
+                convertToVersion1(id);
+            }
+        }
         String lastId = listSnapshotIds().getLast();
         String clusterId = executeBackup("list").expectSuccess().replaceFirst("(?s).* ", "");
         cluster.deleteRepository("c/tool");
@@ -162,8 +169,8 @@ class BackupGuardTest extends BackupTestBase {
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void forkRejoinsPoolThatWasRestoredBeforeVersion3() throws Exception {
         createSnapshot();
-        otherCluster.setClusterVersion(2);
         otherCluster.run("backup", "restore", outputDirectory, "a/app");
+        otherCluster.deleteTransferRecords();
         otherCluster.run("backup", "restore", outputDirectory, "b/app");
 
         assertFixed(
@@ -417,9 +424,13 @@ class BackupGuardTest extends BackupTestBase {
 
     @Test
     void noCommandSilentlyOmitsOneOfTwoRepositoriesWithOneId() throws Exception {
-        otherCluster.setClusterVersion(2);
         for (String name : List.of("d/first", "d/second")) {
             otherCluster.getApi().createRepository(new RepositoryName(name), null, Map.of("id", "1".repeat(32)));
+            // Cluster version 2 had no registry of IDs.
+            otherCluster
+                    .getMetadata()
+                    .deletePartitions(
+                            "repository_id/" + Math.floorMod("1".repeat(32).hashCode(), 16));
         }
         String expected = "d/first and d/second have the same ID";
 
@@ -526,5 +537,18 @@ class BackupGuardTest extends BackupTestBase {
                                 .method(method, BodyPublishers.ofString(body)),
                         BodyHandlers.discarding())
                 .statusCode();
+    }
+
+    /** Rewrites a snapshot as cluster version 2 wrote it. Its name ends with the start of its SHA-256. */
+    private void convertToVersion1(String snapshotId) throws IOException {
+        Path file = outputDirectory.resolve("snapshots").resolve(snapshotId);
+        String text = Files.readString(file)
+                .replace("packtable-snapshot 2", "packtable-snapshot 1")
+                .replaceAll("(?m)^(cluster|transfer-records) .*\n", "");
+        Files.delete(file);
+        Files.writeString(
+                file.resolveSibling(snapshotId.replaceFirst("-.*", "-")
+                        + DigestUtils.sha256Hex(text).substring(0, 16)),
+                text);
     }
 }

@@ -42,13 +42,12 @@ class ImportPoolTest extends TransferTestBase {
         assertThat(cluster.getPoolId("second/app")).isNotEqualTo(cluster.getPoolId("first/app"));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void forkJoinsUpstreamThatClusterVersion2Imported(int laterClusterVersion) throws Exception {
+    @Test
+    void forkJoinsUpstreamThatClusterVersion2Imported() throws Exception {
         createFork("b/app", createSource("a/app", Map.of(MAIN, history.get(1))), Map.of(MAIN, history.get(2)));
-        cluster.setClusterVersion(2);
+
         cluster.run("import", sourceDirectory, "--only=a/app");
-        cluster.setClusterVersion(laterClusterVersion);
+        cluster.deleteTransferRecords();
 
         cluster.run("import", sourceDirectory, "--only=b/app");
 
@@ -105,9 +104,9 @@ class ImportPoolTest extends TransferTestBase {
     void forkJoinsUnlinkedUpstreamThatHasTakenPush() throws Exception {
         GitClient fork =
                 createFork("b/app", createSource("a/app", Map.of(MAIN, history.get(1))), Map.of(MAIN, history.get(2)));
-        cluster.setClusterVersion(2);
+
         cluster.run("import", sourceDirectory, "--only=a/app");
-        cluster.setClusterVersion(3);
+        cluster.deleteTransferRecords();
         fork.run("push", cluster.getGitUrl("a/app"), "main");
 
         cluster.run("import", sourceDirectory, "--update", "--only=b/app");

@@ -15,6 +15,7 @@ import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
+import dev.packtable.frontend.access.TransferFence;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreOptions;
@@ -154,6 +155,11 @@ final class InMemoryCluster implements AutoCloseable {
 
     void setClusterVersion(int clusterVersion) {
         metadata.setClusterVersion(clusterVersion);
+    }
+
+    /** Leaves the cluster as if cluster version 2, which stored no such records, had done its imports and restores. */
+    void deleteTransferRecords() {
+        metadata.deletePartitions(TransferFence.PARTITION.toStringUtf8());
     }
 
     String run(Object... arguments) {

@@ -239,9 +239,9 @@ class ProvenanceTest extends TransferTestBase {
 
     @Test
     void adoptsWhatClusterVersion2Imported() throws Exception {
-        otherCluster.setClusterVersion(2);
+
         otherCluster.run("import", sourceDirectory);
-        otherCluster.setClusterVersion(3);
+        otherCluster.deleteTransferRecords();
         source.setRef(MAIN, history.get(3));
         assertUpdateFails(otherCluster, "--adopt");
         createFork("b/app", source, Map.of(MAIN, history.get(4)));
@@ -325,19 +325,6 @@ class ProvenanceTest extends TransferTestBase {
 
         source.assertMirroredBy(cluster.getGitUrl("a/third"));
         successor.assertMirroredBy(cluster.getGitUrl("a/app"));
-    }
-
-    @Test
-    void refusesToAdoptWithoutTransferRecords() throws Exception {
-        otherCluster.setClusterVersion(2);
-        otherCluster.run("import", sourceDirectory);
-        source.run("push", otherCluster.getGitUrl("a/app"), "next:main");
-
-        assertThat(otherCluster.execute("import", sourceDirectory, "--adopt").expectFailure())
-                .contains("finalize-upgrade");
-
-        assertThat(otherCluster.listRefs("a/app"))
-                .containsEntry(MAIN, history.get(2).getId());
     }
 
     @Test

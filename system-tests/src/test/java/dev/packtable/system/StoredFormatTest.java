@@ -12,7 +12,9 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.table.PortBlock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,10 @@ class StoredFormatTest {
             cluster.start();
             GitClient git = GitClient.initBare(directory.resolve("empty.git"), Protocol.V2);
 
+            assertThat(cluster.run("cluster", "status")).contains("at cluster version " + (formatVersion == 1 ? 4 : 3));
+
             boolean hasImport = formatVersion >= 3;
+            Map<String, GitClient> mirrorsByUrl = new HashMap<>();
             for (String name : hasImport ? List.of("upstream", "fork", "imported") : List.of("upstream", "fork")) {
                 String url = cluster.getFrontend(0).getGitUrl(new RepositoryName("fixture/" + name));
                 GitClient mirror = git.cloneFrom(url, "--mirror");
@@ -57,6 +62,12 @@ class StoredFormatTest {
                 mirror.setRef("refs/heads/new", createCommit(createBlob(name)));
                 mirror.run("push");
                 mirror.assertMirroredBy(url);
+                mirrorsByUrl.put(url, mirror);
+            }
+            cluster.run("cluster", "finalize-upgrade");
+            cluster.run("repository", "maintain", "fixture/upstream");
+            for (Map.Entry<String, GitClient> entry : mirrorsByUrl.entrySet()) {
+                entry.getValue().assertMirroredBy(entry.getKey());
             }
             assertThat(cluster.run("verify")).contains("0 objects lost", "Pools checked: " + (hasImport ? 2 : 1) + ".");
             if (hasImport) {
@@ -65,8 +76,21 @@ class StoredFormatTest {
                         .containsOnlyKeys(Provenance.getKey(new RepositoryName("fixture/former")));
             }
             if (formatVersion >= 2) {
-                Packtable.execute("backup", "verify", cluster.getDirectory().resolve("expected", "backup"))
-                        .expectSuccess();
+                assertBackupRestores(cluster.getDirectory().resolve("expected"), directory);
+            }
+        }
+    }
+
+    private static void assertBackupRestores(Path expectedDirectory, Path directory) throws Exception {
+        Path backup = expectedDirectory.resolve("backup");
+        Packtable.execute("backup", "verify", backup).expectSuccess();
+        try (InMemoryCluster restored = new InMemoryCluster(directory)) {
+            restored.run("backup", "restore", backup);
+            GitClient git = GitClient.initBare(directory.resolve("restored.git"), Protocol.V2);
+            for (String name : List.of("upstream", "fork")) {
+                GitClient mirror = git.cloneFrom(restored.getGitUrl("fixture/" + name), "--mirror");
+                mirror.run("fsck", "--strict");
+                assertThat(mirror.listRefs()).isEqualTo(Files.readAllLines(expectedDirectory.resolve(name)));
             }
         }
     }

@@ -112,7 +112,6 @@ public final class VerifyCommand implements Callable<Integer> {
             try {
                 JsonNode report = client.runMaintenance(name, List.of(MaintenanceTask.VERIFY), new ProgressPrinter());
                 failureCount += printReport(name, report) ? 0 : 1;
-                // A front end of release 0.2.0 sends no pool_id.
                 if (!report.path("pool_id").asText(poolId.get()).equals(poolId.get())) {
                     return false;
                 }

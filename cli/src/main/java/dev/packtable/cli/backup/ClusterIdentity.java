@@ -14,12 +14,11 @@ record ClusterIdentity(String id) {
         return TransferRecord.read(api, KEY, ClusterIdentity.class).findValue().map(ClusterIdentity::id);
     }
 
-    /** Returns nothing if the cluster cannot store an ID yet. */
-    static Optional<String> findOrCreateId(ApiClient api) throws IOException, InterruptedException {
+    static String findOrCreateId(ApiClient api) throws IOException, InterruptedException {
         TransferRecord<ClusterIdentity> record = TransferRecord.read(api, KEY, ClusterIdentity.class);
         if (record.findValue().isEmpty()) {
             record.writeValue(new ClusterIdentity(UUID.randomUUID().toString()));
         }
-        return record.findValue().map(ClusterIdentity::id);
+        return record.findValue().orElseThrow().id();
     }
 }

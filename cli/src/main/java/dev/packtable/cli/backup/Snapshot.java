@@ -97,9 +97,8 @@ record Snapshot(
     }
 
     void writeTo(Writer text) throws IOException {
-        boolean hasCluster = !clusterId.equals(NO_CLUSTER);
-        text.write((hasCluster ? HEADER : VERSION_1_HEADER) + "time " + time + "\nssh-keys " + sshKeys + "\n");
-        writeLines(text, "cluster", Stream.of(clusterId).filter(_ -> hasCluster));
+        text.write(HEADER + "time " + time + "\nssh-keys " + sshKeys + "\n");
+        writeLines(text, "cluster", Stream.of(clusterId));
         writeLines(text, "transfer-records", transferRecords.stream());
         writeLines(text, "change-cursor", changeCursor.stream());
         try (Stream<Pool> pools = poolReader.get()) {

@@ -31,14 +31,13 @@ record SnapshotCreator(
         DataFile sshKeys = files.writeJson(jobs.runJob(api::listSshKeys).stream()
                 .filter(key -> !key.has("disabled"))
                 .toList());
-        String clusterId =
-                jobs.runJob(() -> ClusterIdentity.findOrCreateId(api)).orElse(Snapshot.NO_CLUSTER);
+        String clusterId = jobs.runJob(() -> ClusterIdentity.findOrCreateId(api));
         Copy copy = copyPools(findPreviousSnapshot(), clusterId);
         String id = directory.addSnapshot(new Snapshot(
                 startTime,
                 clusterId,
                 sshKeys,
-                clusterId.equals(Snapshot.NO_CLUSTER) ? Optional.empty() : copyTransferRecords(files),
+                copyTransferRecords(files),
                 copy.changeCursor(),
                 () -> Stream.concat(
                         copy.unchangedPoolReader().get(), copy.copier().streamPools()),

@@ -204,8 +204,8 @@ public final class ApiClient {
                     "GET", "/events?page_size=" + PAGE_SIZE + "&cursor=" + URLEncoder.encode(nextCursor, UTF_8), null);
             page.required("events").forEach(consumer);
             nextCursor = page.required("next_cursor").asText();
-            // A busy cluster has no empty page. A front end of release 0.2.0 sends no has_more.
-        } while (!page.required("events").isEmpty() && page.path("has_more").asBoolean(true));
+            // A busy cluster has no empty page.
+        } while (!page.required("events").isEmpty() && page.required("has_more").asBoolean());
         return nextCursor;
     }
 

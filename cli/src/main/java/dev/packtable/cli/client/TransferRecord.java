@@ -5,17 +5,13 @@ import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.access.TransferFence;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A value that a command keeps in the cluster, and replaces by compare-and-swap. Not thread-safe. Until its upgrade from
- * release 0.2.0 is finalized, a cluster has no records and stores none.
- */
+/** A value that a command keeps in the cluster, and replaces by compare-and-swap. Not thread-safe. */
 public final class TransferRecord<T> {
     private static final String PATH = "/transfer-records";
 
@@ -43,15 +39,11 @@ public final class TransferRecord<T> {
     public static <T> Map<String, T> readAll(ApiClient api, Class<T> type, String... keyPrefixes)
             throws IOException, InterruptedException {
         Map<String, T> valueByKey = new TreeMap<>();
-        try {
-            for (JsonNode json : api.listItems(PATH, "records")) {
-                String key = json.required("key").asText();
-                if (Stream.of(keyPrefixes).anyMatch(key::startsWith)) {
-                    valueByKey.put(key, parseValue(json, type));
-                }
+        for (JsonNode json : api.listItems(PATH, "records")) {
+            String key = json.required("key").asText();
+            if (Stream.of(keyPrefixes).anyMatch(key::startsWith)) {
+                valueByKey.put(key, parseValue(json, type));
             }
-        } catch (RequestException e) {
-            throwUnlessUnsupported(e);
         }
         return valueByKey;
     }
@@ -65,14 +57,10 @@ public final class TransferRecord<T> {
         if (newValue.equals(value)) {
             return;
         }
-        try {
-            version = api.call("POST", path, Map.of("version", version, "value", newValue))
-                    .required("version")
-                    .asLong();
-            value = newValue;
-        } catch (RequestException e) {
-            throwUnlessUnsupported(e);
-        }
+        version = api.call("POST", path, Map.of("version", version, "value", newValue))
+                .required("version")
+                .asLong();
+        value = newValue;
     }
 
     /** Fails like {@link #writeValue}, but writes nothing. */
@@ -91,26 +79,7 @@ public final class TransferRecord<T> {
         return client.withHeader(TransferFence.HEADER, path.substring(PATH.length() + 1) + ":" + version);
     }
 
-    /** Returns whether the cluster stores records. It sends a write with a version that no record has. */
-    public static boolean isSupported(ApiClient api) throws IOException, InterruptedException {
-        try {
-            api.call("POST", PATH + "/probe", Map.of("version", Long.MAX_VALUE, "value", Map.of()));
-        } catch (RequestException e) {
-            if (!e.isProblem(Problem.CONFLICT)) {
-                throwUnlessUnsupported(e);
-                return false;
-            }
-        }
-        return true;
-    }
-
     private static <T> T parseValue(JsonNode json, Class<T> type) {
         return Json.MAPPER.convertValue(json.required("value"), type);
-    }
-
-    private static void throwUnlessUnsupported(RequestException failure) {
-        if (!failure.isProblem(Problem.NOT_FOUND) && !failure.isProblem(HttpURLConnection.HTTP_PRECON_FAILED)) {
-            throw failure;
-        }
     }
 }

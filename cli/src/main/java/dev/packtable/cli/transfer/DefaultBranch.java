@@ -43,7 +43,7 @@ record DefaultBranch(String name) {
 
     Map<String, String> toFields() {
         String text = Latin1Strings.toText(name);
-        // Without the bytes, the API refuses what looks like a mistake. Release 0.2.0 knows only the text.
+        // Without the bytes, the API refuses what looks like a mistake.
         return Latin1Strings.isUtf8(name)
                         && name.length() <= MAX_TEXT_BYTES
                         && !name.startsWith(R_HEADS)

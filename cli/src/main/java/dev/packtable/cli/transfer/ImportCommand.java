@@ -2,7 +2,6 @@ package dev.packtable.cli.transfer;
 
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.EndpointOptions;
-import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,10 +70,6 @@ public final class ImportCommand implements Callable<Integer> {
         Set<String> names = selectNames(manifest);
         ImportPlan plan = ImportPlan.create(manifest);
         ApiClient api = new ApiClient(endpointOptions.resolveEndpoint());
-        if (getPolicy().isUpdate() && !jobs.runJob(() -> TransferRecord.isSupported(api))) {
-            throw new CommandException("nothing was imported: --update, --overwrite and --adopt need cluster version 3;"
-                    + " run 'packtable cluster finalize-upgrade'");
-        }
         try (TransferBatch batch = new TransferBatch(names.size())) {
             PoolImporter importer = PoolImporter.open(api, getPolicy(), jobs, batch);
             plan.getFailureByName().forEach((name, failure) -> {

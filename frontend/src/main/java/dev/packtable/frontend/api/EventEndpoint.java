@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the cluster's event feed, with a long poll. */
 public final class EventEndpoint {
-    /** A request in which this header is {@code true} does not count as the feed's foremost reader. A header, since 0.2.0 refuses a new parameter. */
+    /** A request in which this header is {@code true} does not count as the feed's foremost reader.  */
     public static final String PASSIVE_READER_HEADER = "Packtable-Passive-Reader";
 
     private static final int MAX_WAIT_SECONDS = 60;

@@ -10,7 +10,6 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -18,7 +17,6 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -68,11 +66,6 @@ record TransferRecordEndpoints(MetadataTable table) {
         if (version < 0 || value.size() > MAX_VALUE_BYTES) {
             throw new InvalidRequestException(
                     "version must not be negative, and value may have at most " + MAX_VALUE_BYTES + " bytes");
-        }
-        if (!table.isEnabled(ClusterVersion.V3)) {
-            throw new ProblemException(
-                    HttpResponseStatus.PRECONDITION_FAILED.code(),
-                    "transfer records need cluster version " + ClusterVersion.V3.getNumber());
         }
         WriteResult result = table.write(
                 PARTITION, List.of(new Condition.VersionEquals(key, version)), List.of(new Mutation.Put(key, value)));

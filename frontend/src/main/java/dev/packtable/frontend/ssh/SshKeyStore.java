@@ -139,10 +139,7 @@ public final class SshKeyStore {
      * Returns a new issue time for {@code key}, with which its exact names match the repositories that have them now. That has no
      * effect until the key is stored with this time.
      */
-    private @Nullable Long bindCurrentRepositories(SshKey key) {
-        if (!table.isEnabled(ClusterVersion.V3)) {
-            return null;
-        }
+    private Long bindCurrentRepositories(SshKey key) {
         long grantMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         Grant grant = key.grant().bindNames(new GrantIssuance(key.id(), grantMicros));
         grant.listExactNames().stream()
@@ -180,10 +177,6 @@ public final class SshKeyStore {
     }
 
     private boolean writeKey(SshKey key, @Nullable Long grantMicros, @Nullable KeyCell replaced) {
-        // Release 0.2.0 can neither list nor delete such a key.
-        if (key.getScope().hasIdPattern() && !table.isEnabled(ClusterVersion.V3)) {
-            throw new InvalidRequestException("an SSH key can have an id:ID pattern only after finalize-upgrade");
-        }
         if (key.getScope().refs().isLimited() && !table.isEnabled(ClusterVersion.V4)) {
             throw new InvalidRequestException("an SSH key can have refs only after finalize-upgrade");
         }
@@ -191,7 +184,7 @@ public final class SshKeyStore {
         List<Condition> conditions = new ArrayList<>();
         conditions.add(
                 replaced == null ? Condition.requireAbsent(cellKey) : Condition.requireUnchanged(replaced.cell()));
-        if (replaced != null && table.isEnabled(ClusterVersion.V3)) {
+        if (replaced != null) {
             conditions.add(new Condition.SameGeneration(replaced.readVersion()));
         }
         return table.write(

@@ -61,38 +61,6 @@ public final class EventFeed {
         Optional<RepositoryState> findState(RepositoryName name, MemberId lastKnownId);
     }
 
-    /** Tells the feed of a change that may have committed without its mark. */
-    public final class Notifier {
-        private final boolean isNeeded = !services.metadata().writesEventMarks();
-
-        private Notifier() {}
-
-        /** Ensures that a reader will publish the change that has just taken effect. */
-        public void onChange(RepositoryState state) {
-            runAfterChange(() -> {
-                EventSource source = EventMarks.describeSource(state);
-                new ShardMarks(getShard(source), publisher).addMark(source);
-            });
-        }
-
-        /** Publishes a deletion that has just taken effect. */
-        public void onDeletion(RepositoryState state) {
-            runAfterChange(() -> publishAll(state, /* isDeleted= */ true));
-        }
-
-        /** A failure here must not look like a refusal, since the change has taken effect. */
-        private void runAfterChange(Runnable task) {
-            signal.onChange();
-            try {
-                if (isNeeded) {
-                    task.run();
-                }
-            } catch (UnavailableException e) {
-                throw new UnknownOutcomeException("the change was applied, but the event feed is unavailable", e);
-            }
-        }
-    }
-
     private record ShardRead(EventShard.Slice slice, List<StoredMark> publishedMarks, boolean hasMoreMarks) {}
 
     /** {@code hasMore} does not cover the changes in a tablet that was skipped. */
@@ -132,15 +100,15 @@ public final class EventFeed {
         return signal.startWatch();
     }
 
-    /** Must be called before the change is prepared, because the cluster version can rise in between. */
-    public Notifier startChange() {
-        return new Notifier();
+    /** Wakes the waiting readers, after a change that may have committed with its mark. */
+    public void signalChange() {
+        signal.onChange();
     }
 
     /** Publishes every change up to {@code state}, for a caller whose own change has not taken effect yet. */
     public void publishChanges(RepositoryState state) {
         try {
-            publishAll(state, /* isDeleted= */ false);
+            publishAll(state);
         } catch (UnknownOutcomeException e) {
             throw toRetryable(e);
         }
@@ -359,11 +327,10 @@ public final class EventFeed {
         return slice.cells().size() < MAX_CELLS_PER_READ;
     }
 
-    private void publishAll(RepositoryState state, boolean isDeleted) {
+    private void publishAll(RepositoryState state) {
         EventMark mark = EventMark.newBuilder()
                 .setSource(EventMarks.describeSource(state))
                 .setEpochMillis(runtime.getEpochMillis())
-                .setIsDeleted(isDeleted)
                 .build();
         boolean isComplete = false;
         while (!isComplete) {

@@ -3,7 +3,6 @@ package dev.packtable.store.events;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.EventReaderPosition;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -47,7 +46,7 @@ final class ReaderPosition {
         EventReaderPosition last = lastRecorded;
         boolean isCurrent = position < last.getPosition() + shard.retainedBytes() / UPDATES_PER_RETENTION
                 && Math.abs(nowMillis - last.getEpochMillis()) < REFRESH_INTERVAL.toMillis();
-        if (isCurrent || !shard.table().isEnabled(ClusterVersion.V3)) {
+        if (isCurrent) {
             return;
         }
         try {

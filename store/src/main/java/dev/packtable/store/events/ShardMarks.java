@@ -15,18 +15,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** The marks of cluster version 2, which a front end puts into the repository's shard after its change has committed. */
+/** Publishes the marks that cluster version 2 has left in a shard. Later versions put theirs into the outboxes. */
 record ShardMarks(EventShard shard, EventPublisher publisher) {
     private static final int MAX_MARKS_PER_READ = 32;
-
-    void addMark(EventSource source) {
-        // A slow caller has a former name, and must not replace the mark that has the current one.
-        ByteString key = EventShard.MARK_PREFIX.concat(
-                ByteString.copyFrom(Codecs.createDigest("SHA-256").digest(source.toByteArray())));
-        if (shard.read(RangeQuery.ofKey(key)).findFirst(0).isEmpty()) {
-            shard.write(List.of(), List.of(new Mutation.Put(key, source.toByteString())));
-        }
-    }
 
     /**
      * Turns marks into claims, and publishes them. If the caller {@code isCaughtUp}, it also publishes the claims of other

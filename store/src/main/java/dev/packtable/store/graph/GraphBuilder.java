@@ -12,7 +12,6 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.GraphPage;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchIntMap;
-import dev.packtable.table.ClusterVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -30,17 +29,16 @@ public final class GraphBuilder {
     private final RoaringBitmap storedNumbers = new RoaringBitmap();
     private final Graph graph;
     private final StoreRuntime runtime;
-    private final boolean canOmitSpans;
 
     /** A walk past an omitted span is charged too, which bounds the time that later spans take to compute. */
     private long remainingSpanBytes;
 
-    /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk, if the cluster version allows that. */
+    /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk. */
     public GraphBuilder(StoreServices services, ObjectLoader loader, int maxNodeCount, long maxSpanBytes) {
 
         runtime = services.runtime();
-        canOmitSpans = services.metadata().isEnabled(ClusterVersion.V3);
-        remainingSpanBytes = canOmitSpans ? maxSpanBytes : Long.MAX_VALUE;
+
+        remainingSpanBytes = maxSpanBytes;
         nodes = new GraphNodeList(services.scratch(), maxNodeCount);
         indexesByNumber = new ScratchIntMap(services.scratch(), maxNodeCount);
         graph = new Graph(loader, getNodes());
@@ -126,7 +124,7 @@ public final class GraphBuilder {
     private void setSpanIfSmall(GraphNode.Builder node, ByteString span) {
         node.setSpan(span);
         if (span.size() > remainingSpanBytes
-                || (canOmitSpans && runtime.exceeds(Threshold.CHUNK_BYTES, GraphPage.getMaxAddedBytes(node.build())))) {
+                || runtime.exceeds(Threshold.CHUNK_BYTES, GraphPage.getMaxAddedBytes(node.build()))) {
             node.clearSpan().setIsSpanOmitted(true);
         } else {
             remainingSpanBytes -= span.size();

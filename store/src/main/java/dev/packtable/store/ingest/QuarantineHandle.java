@@ -8,7 +8,6 @@ import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
@@ -30,7 +29,7 @@ final class QuarantineHandle implements PendingPush.Quarantine {
 
     private final RepositoryState state;
     private final QuarantineId id;
-    private final boolean hasShortId;
+
     private final StoreRuntime runtime;
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
@@ -38,22 +37,20 @@ final class QuarantineHandle implements PendingPush.Quarantine {
         this.metadata = metadata;
         this.state = state;
         this.id = id;
-        hasShortId = !metadata.isEnabled(ClusterVersion.V3);
+
         this.runtime = runtime;
     }
 
     /** The cell of {@code id} must have been written. */
     static QuarantineHandle open(StoreRuntime runtime, PoolMetadata metadata, RepositoryState state, QuarantineId id) {
         QuarantineHandle handle = new QuarantineHandle(runtime, metadata, state, id);
-        if (!handle.hasShortId) {
-            handle.runtime.startIoTask(handle::confirmUntilClosed);
-        }
+        runtime.startIoTask(handle::confirmUntilClosed);
         return handle;
     }
 
     @Override
     public String getId() {
-        return id.format(hasShortId);
+        return id.format();
     }
 
     @Override
@@ -64,10 +61,6 @@ final class QuarantineHandle implements PendingPush.Quarantine {
         } catch (UnavailableException | UnknownOutcomeException e) {
             runtime.startIoTask(this::retryDeletion);
             throw e;
-        }
-        if (hasShortId) {
-            // After a detach, a short ID opens nothing. This then throws, so that the verdict is not used.
-            state.refresh();
         }
     }
 

@@ -56,16 +56,14 @@ public final class QuarantinedPack implements DeltaSource {
 
     /** Returns nothing unless {@code text} names an open quarantine of this repository, in any pool that it has been in. */
     public static Optional<QuarantinedPack> read(StoreServices services, RepositoryState state, String text) {
-        QuarantineId id = QuarantineId.parse(text, state);
-        if (!id.createdAs().equals(state.getCreatedAs())) {
+        QuarantineId id = QuarantineId.parse(text).orElse(null);
+        if (id == null || !id.createdAs().equals(state.getCreatedAs())) {
             return Optional.empty();
         }
         return services.readPool(id.member().pool(), RangeQuery.ofKey(id.getKey()))
                 .flatMap(read -> read.cells()
                         .find(PoolCell.QUARANTINE, id.member().member(), id.epochMillis(), id.nonce())
-                        // The owner of a short ID may be of a release that answers no probe.
-                        .filter(_ -> QuarantineId.isShortForm(text)
-                                || isConfirmed(services.runtime(), services.metadata(), read.loader(), id))
+                        .filter(_ -> isConfirmed(services.runtime(), services.metadata(), read.loader(), id))
                         .map(cell -> open(services.scratch(), read.loader(), PoolCell.QUARANTINE.decode(cell))));
     }
 

@@ -22,7 +22,6 @@ final class SharedProbe {
         mutex = new Mutex(runtime);
     }
 
-    /** Requires a long {@code id}, which proves the cluster version even if this process has yet to learn it. */
     static QuarantineProbe.Result awaitResult(
             StoreRuntime runtime, PoolMetadata metadata, ObjectLoader loader, QuarantineId id, Duration timeout) {
         return loader.computeIfAbsent(new Key(id), () -> new SharedProbe(runtime))
@@ -43,7 +42,7 @@ final class SharedProbe {
                 return QuarantineProbe.Result.TIMED_OUT;
             }
             long probeNumber = startedProbeCount.incrementAndGet();
-            QuarantineProbe.Result result = probe.awaitResult(remaining, /* mayRequest= */ true);
+            QuarantineProbe.Result result = probe.awaitResult(remaining);
             if (result == QuarantineProbe.Result.CONFIRMED) {
                 lastConfirmedProbeNumber = probeNumber;
             }

@@ -43,9 +43,9 @@ public final class PoolMetadata {
         return new PoolMetadata(table, false);
     }
 
-    /** Returns whether a change commits with its mark for the event feed. Once true, it stays so. */
+    /** Returns whether a change commits with its mark for the event feed.  */
     public boolean writesEventMarks() {
-        return hasEvents && table.isEnabled(ClusterVersion.V3);
+        return hasEvents;
     }
 
     /** See {@link MetadataTable#getClusterVersion}. */

@@ -6,7 +6,6 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -45,9 +44,8 @@ public record QuarantineProbe(PoolMetadata metadata, StoreRuntime runtime, PoolI
     /** A version is 0 if its cell is absent. */
     private record Cells(VersionedCell quarantine, long requestVersion, long confirmedVersion) {}
 
-    /** Unless {@code mayRequest}, this writes nothing, and only waits for the quarantine to be closed. */
-    public Result awaitResult(Duration timeout, boolean mayRequest) {
-
+    /** Waits until the owner confirms or closes the quarantine. */
+    public Result awaitResult(Duration timeout) {
         long startNanos = runtime.getMonotonicNanos();
         long requestVersion = 0;
         while (true) {
@@ -63,17 +61,12 @@ public record QuarantineProbe(PoolMetadata metadata, StoreRuntime runtime, PoolI
                 return Result.TIMED_OUT;
             }
             // A tablet recovery can undo the request.
-            if (mayRequest && (requestVersion == 0 || cells.requestVersion() < requestVersion)) {
+            if (requestVersion == 0 || cells.requestVersion() < requestVersion) {
                 requestVersion = tryPut(cells, REQUEST_SUFFIX, ByteString.EMPTY);
             }
             Tasks.sleep(runtime, computePollInterval(elapsedNanos));
             RequestCancellation.checkCancelled();
         }
-    }
-
-    /** Waits until the owner confirms or closes the quarantine. Before {@link ClusterVersion#V3}, none confirms. */
-    public Result awaitResult(Duration timeout) {
-        return awaitResult(timeout, metadata.isEnabled(ClusterVersion.V3));
     }
 
     /** Confirms the requests so far if {@code isOpen} holds after they were read. Returns whether there were any. */

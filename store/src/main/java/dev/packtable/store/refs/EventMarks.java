@@ -8,7 +8,6 @@ import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventSource;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.table.Mutation;
-import java.util.Optional;
 
 /**
  * Adds a repository's mark to the write that changes it. The mark goes to the outbox of the pool's tablet, where it
@@ -17,12 +16,9 @@ import java.util.Optional;
 public final class EventMarks {
     private EventMarks() {}
 
-    /** Returns the mark for the write that first stores {@code record}, unless the cluster version is too low. */
-    public static Optional<Mutation> markCreation(StoreServices services, MemberId id, RepositoryRecord record) {
-        return services.metadata().writesEventMarks()
-                ? Optional.of(createPut(
-                        describeSource(id, record), services.runtime().getEpochMillis(), /* isDeleted= */ false))
-                : Optional.empty();
+    /** Returns the mark for the write that first stores {@code record}. */
+    public static Mutation markCreation(StoreServices services, MemberId id, RepositoryRecord record) {
+        return createPut(describeSource(id, record), services.runtime().getEpochMillis(), /* isDeleted= */ false);
     }
 
     /** For the write that leaves a pointer to {@code copyId}. The mark then leads there without the pointer. */

@@ -174,7 +174,7 @@ public final class RepositoryState {
         return state;
     }
 
-    /** Returns false after a rename since {@code earlier}. From cluster version 3, that includes one that was undone. */
+    /** Returns false after a rename since {@code earlier}, even one that was undone. */
     public boolean hasNameSince(RepositoryState earlier) {
         return record.getName().equals(earlier.record.getName())
                 && record.getNameEpochMillis() == earlier.record.getNameEpochMillis();
@@ -547,11 +547,8 @@ public final class RepositoryState {
 
     /** Like {@link #startWrite}, but this record may have changed. */
     PoolWrite startPoolWrite() {
-        PoolWrite write = new PoolWrite(services, loader.getSnapshot());
-        return services.metadata().isEnabled(ClusterVersion.V3)
-                ? write.require(
-                        new Condition.SameGeneration(loader.getManifest().getVersion()))
-                : write;
+        return new PoolWrite(services, loader.getSnapshot())
+                .require(new Condition.SameGeneration(loader.getManifest().getVersion()));
     }
 
     /** Starts a write that deletes all cells of this repository. */

@@ -23,7 +23,6 @@ import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -172,8 +171,7 @@ record Detacher(
     /** {@code copy} is the state that the write which completed the copy has replaced. */
     private PoolWrite createMove(RepositoryState source, RepositoryState copy, long chunkGeneration) {
         // The sweep would never find the pointer in a pool without chunks.
-        boolean isRetained = services.metadata().isEnabled(ClusterVersion.V3)
-                && !copy.getLoader().getManifest().getSegments().isEmpty();
+        boolean isRetained = !copy.getLoader().getManifest().getSegments().isEmpty();
         RepositoryRecord.Builder pointer = isRetained
                 ? source.getRecord().toBuilder()
                         .setRetainedSource(RetainedSource.newBuilder()

@@ -63,7 +63,7 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
      * its progress to the next. A rename could evade the listing, so it registers its repository itself.
      */
     private void backfillIds() {
-        while (metadata.isEnabled(ClusterVersion.V3)) {
+        while (true) {
             Optional<VersionedCell> cell = metadata.readCell(BACKFILL_KEY, BACKFILL_KEY);
             if (cell.isPresent() && cell.get().value().isEmpty()) {
                 return;
@@ -91,9 +91,7 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
             Optional<NameReservation> previous = cell.map(IdRegistry::parseReservation);
             MemberId holder = getTarget(restoredId, cell);
             checkUnused(restoredId, holder);
-            if (!metadata.isEnabled(ClusterVersion.V3)) {
-                return List.of();
-            }
+
             if (previous.isPresent()) {
                 Mutation fence = PoolCell.NAME_FENCE.createPut(
                         ByteString.EMPTY, previous.get().getNonce());
@@ -130,15 +128,14 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
 
     /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */
     boolean tryRedirect(RepositoryState pointer) {
-        return !metadata.isEnabled(ClusterVersion.V3)
-                || findRepository(pointer.getId()).map(RepositoryState::getPublicId).stream()
-                        .allMatch(id -> {
-                            // If the repository exists after this read, the cell cannot be the reservation of a later
-                            // restore.
-                            Optional<VersionedCell> cell = readCell(id);
-                            return findRepository(pointer.getId()).stream()
-                                    .allMatch(copy -> tryReplace(id, cell, copy.getId(), /* nonce= */ 0));
-                        });
+        return findRepository(pointer.getId()).map(RepositoryState::getPublicId).stream()
+                .allMatch(id -> {
+                    // If the repository exists after this read, the cell cannot be the reservation of a later
+                    // restore.
+                    Optional<VersionedCell> cell = readCell(id);
+                    return findRepository(pointer.getId()).stream()
+                            .allMatch(copy -> tryReplace(id, cell, copy.getId(), /* nonce= */ 0));
+                });
     }
 
     private void checkUnused(String id, MemberId holder) {

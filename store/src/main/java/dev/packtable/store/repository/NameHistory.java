@@ -89,9 +89,6 @@ final class NameHistory {
      * caller has reserved that name, so any pending release has been committed. Waits if the previous repository had another {@code format}.
      */
     RepositoryRecord addNameTimes(RepositoryRecord record, String repositoryId, ObjectFormat format) {
-        if (!metadata.isEnabled(ClusterVersion.V3)) {
-            return record;
-        }
         RepositoryName name = new RepositoryName(record.getName());
         long nameEpochMillis = runtime.getEpochMillis() + 1;
         RepositoryRecord.Builder result =
@@ -357,8 +354,8 @@ final class NameHistory {
                 .isPresent();
     }
 
-    private boolean isRecorded(RepositoryName name) {
-        return metadata.isEnabled(ClusterVersion.V3) && !name.isStaging();
+    private static boolean isRecorded(RepositoryName name) {
+        return !name.isStaging();
     }
 
     private long getEpochMicros() {

@@ -231,7 +231,7 @@ public final class Salvager {
         PoolWrite write = state.replaceRecord(state.startWrite(), record);
         ids.reserveId(RepositoryState.getPublicId(state.getId(), record), state.getId())
                 .forEach(write::require);
-        EventMarks.markCreation(services, state.getId(), record).ifPresent(write::add);
+        write.add(EventMarks.markCreation(services, state.getId(), record));
         return write.tryCommit();
     }
 

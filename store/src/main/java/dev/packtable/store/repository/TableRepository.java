@@ -212,7 +212,6 @@ record TableRepository(
         if (state.isPushPaused()) {
             PushPause.awaitEnd(services.metadata(), services.runtime(), state.getId());
         }
-        EventFeed.Notifier notifier = events.startChange();
         PushOutcome outcome;
         try {
             outcome = pushes.push(
@@ -222,13 +221,13 @@ record TableRepository(
                     pack,
                     progress);
         } catch (UnknownOutcomeException e) {
-            // If the push took effect, the client's retry finds nothing to send.
-            notifier.onChange(state);
+
+            events.signalChange();
             throw e;
         } catch (NumbersExhaustedException e) {
             throw renewer.onExhaustion(state, e);
         }
-        return finishPush(outcome, notifier);
+        return finishPush(outcome);
     }
 
     @Override
@@ -299,13 +298,13 @@ record TableRepository(
         });
     }
 
-    private List<RefResult> finishPush(PushOutcome outcome, EventFeed.Notifier notifier) {
+    private List<RefResult> finishPush(PushOutcome outcome) {
         RepositoryState priorState = outcome.priorState();
         if (priorState != null) {
             RequestCancellation.recordCommit();
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
             renewer.onPush(priorState);
-            notifier.onChange(priorState);
+            events.signalChange();
         }
         return outcome.results();
     }

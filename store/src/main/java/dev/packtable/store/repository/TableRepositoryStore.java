@@ -179,7 +179,6 @@ public final class TableRepositoryStore implements RepositoryStore {
             throw new InvalidRequestException("the object format " + format.getName()
                     + " needs cluster version 4; upgrade every node, and run 'packtable cluster finalize-upgrade'");
         }
-        EventFeed.Notifier notifier = events.startChange();
         MemberId id = MemberId.createFirst(runtime);
         RepositoryRecord record = applySettings(startRecord(restoredId), settings);
         names.getFormatHints().announceFormat(format);
@@ -188,10 +187,10 @@ public final class TableRepositoryStore implements RepositoryStore {
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
             List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells(format));
             cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id, format), id.member()));
-            EventMarks.markCreation(services, id, record).ifPresent(cells::add);
+            cells.add(EventMarks.markCreation(services, id, record));
             return services.metadata().write(id.pool(), reserved, cells).isApplied();
         });
-        return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
+        return openAfterWrite(id, settings.name(), id.toBytes());
     }
 
     @Override
@@ -214,7 +213,6 @@ public final class TableRepositoryStore implements RepositoryStore {
             Consumer<Repository> parentCheck,
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId) {
-        EventFeed.Notifier notifier = events.startChange();
         AtomicReference<NameRegistry.@Nullable Reservation> lastReservation = new AtomicReference<>();
         AtomicInteger markerCount = new AtomicInteger();
         return PoolTransaction.call(runtime, "creating " + name, transaction -> {
@@ -277,7 +275,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .excludeFromGc(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(
                             addNameTimes(record, id, parent.getLoader().getObjectFormat()), id.member()));
-            EventMarks.markCreation(services, id, record).ifPresent(write::add);
+            write.add(EventMarks.markCreation(services, id, record));
 
             ids.reserveId(restoredId, id).forEach(write::require);
             for (RefEntry ref : refs.overlay()) {
@@ -285,7 +283,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
             }
             return (usesMarker ? write.tryCommit() : transaction.tryCommitPausingPushes(write, parent.getId()))
-                    ? Optional.of(openAfterWrite(id, settings.name(), id.toBytes(), notifier))
+                    ? Optional.of(openAfterWrite(id, settings.name(), id.toBytes()))
                     : Optional.empty();
         });
     }
@@ -312,20 +310,14 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public Repository updateSettings(
             RepositoryName name, Consumer<Repository> check, UnaryOperator<RepositorySettings> change) {
-        EventFeed.Notifier notifier = events.startChange();
         return PoolTransaction.call(runtime, "updating " + name, transaction -> {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
             check.accept(toRepository(resolved.state()));
             RepositoryState state = resolved.state();
             RepositorySettings settings = change.apply(state.getSettings());
             PoolWrite write = state.startWrite();
-            boolean isChangeRecorded = services.metadata().writesEventMarks();
-            if (!isChangeRecorded) {
-                // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
-                RefLog.requireUnchanged(write, state);
-            }
             RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
-            if (!isChangeRecorded || SettingsChanges.isAtLimit(state)) {
+            if (SettingsChanges.isAtLimit(state)) {
                 events.publishChanges(state);
             }
 
@@ -349,13 +341,12 @@ public final class TableRepositoryStore implements RepositoryStore {
                 releaseFinisher.run();
                 names.release(resolved.reservation());
             }
-            return Optional.of(openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier));
+            return Optional.of(openAfterWrite(state.getId(), settings.name(), state.getCreatedAs()));
         });
     }
 
     @Override
     public void delete(RepositoryName name, Consumer<Repository> check) {
-        EventFeed.Notifier notifier = events.startChange();
         NameRegistry.ResolvedName deleted = PoolTransaction.call(runtime, "deleting " + name, transaction -> {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
             check.accept(toRepository(resolved.state()));
@@ -373,7 +364,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         });
         names.release(deleted.reservation());
         maintenance.scheduleGarbageCollection(deleted.state().getId().pool());
-        notifier.onDeletion(deleted.state());
+        events.signalChange();
     }
 
     @Override
@@ -480,15 +471,14 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */
-    private Repository openAfterWrite(
-            MemberId id, RepositoryName name, ByteString createdAs, EventFeed.Notifier notifier) {
+    private Repository openAfterWrite(MemberId id, RepositoryName name, ByteString createdAs) {
         try {
             RepositoryState state = RepositoryState.read(services, id)
                     .filter(found -> !found.hasMoved())
                     .or(() -> names.findState(name, id))
                     .filter(found -> found.getCreatedAs().equals(createdAs))
                     .orElseThrow();
-            notifier.onChange(state);
+            events.signalChange();
             names.getHistory().resolveStart(state);
             return toRepository(state);
         } catch (UnavailableException | NoSuchElementException e) {

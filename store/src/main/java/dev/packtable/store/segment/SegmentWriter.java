@@ -60,7 +60,7 @@ public final class SegmentWriter {
     private final RoaringBitmap refDeltaBases = new RoaringBitmap();
     private final ScratchSpace scratch;
     private final LongBuffer locatorRows;
-    private final boolean canSplitPages;
+
     private final boolean canWriteRuns;
     private final boolean writesChainBases;
     private final boolean writesReadHints;
@@ -99,7 +99,7 @@ public final class SegmentWriter {
         indexSequence = new ChunkSequence(dataSequence);
         pageSequence = new ChunkSequence(dataSequence);
         headerSequence = new ChunkSequence(dataSequence);
-        canSplitPages = ClusterVersion.V3.isEnabledAt(clusterVersion);
+
         canWriteRuns = ClusterVersion.V4.isEnabledAt(clusterVersion);
         writesReadHints = ClusterVersion.V4.isEnabledAt(clusterVersion);
         writesChainBases =
@@ -299,7 +299,7 @@ public final class SegmentWriter {
     }
 
     private PageRecord storeGraphPage(int firstNumber, byte[] page) {
-        if (!canSplitPages || !chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, page.length)) {
+        if (!chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, page.length)) {
             return storePage(firstNumber, page);
         }
         List<ChunkPointer> parts = chunks.writeParts(ByteBuffer.wrap(page), part -> writeChunk(part, pageSequence));

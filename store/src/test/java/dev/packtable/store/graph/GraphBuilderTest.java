@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class GraphBuilderTest {
@@ -120,10 +119,8 @@ class GraphBuilderTest {
         assertThat(computeReachable(OBJ_COMMIT, 9)).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void spanThatExceedsAChunkIsOmittedFromVersion3(int clusterVersion) {
-        metadata.setClusterVersion(clusterVersion);
+    @Test
+    void spanThatExceedsAChunkIsOmitted() {
         createBuilder(Long.MAX_VALUE);
         int blobCount = 1_100_000;
         addCommit(
@@ -141,7 +138,7 @@ class GraphBuilderTest {
                         .toArray());
         addCommit(4, List.of(3));
 
-        assertThat(graph.getNode(2).getIsSpanOmitted()).isEqualTo(clusterVersion >= 3);
+        assertThat(graph.getNode(2).getIsSpanOmitted()).isTrue();
         assertThat(Graph.getSpan(graph.getNode(4)).getCardinality()).isEqualTo(2 * blobCount + 4);
     }
 

@@ -35,7 +35,6 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
-import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -74,21 +73,6 @@ class KnownMaintenanceIssuesTest {
     @AfterEach
     void closeStore() {
         fixture.store.close();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void recoveryBeforeVersion3KeepsRepositoryPrivate() {
-        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
-        metadata.setClusterVersion(2);
-        fixture.store.create(new RepositorySettings(FORK, "main", true, false, List.of(), List.of()));
-        Runnable rollback = metadata.createRollback();
-        fixture.store.updateSettings(FORK, _ -> RepositorySettings.createDefault(FORK));
-        rollback.run();
-
-        boolean isPublic = fixture.store.open(FORK).getSettings().isPublic();
-
-        assertFixed("[is public]", () -> assertThat(isPublic).as("is public").isFalse());
     }
 
     @Test

@@ -183,15 +183,6 @@ class RetainedSourceTest {
     }
 
     @Test
-    void sourceIsNotRetainedBeforeClusterVersion3() {
-        getMetadata().setClusterVersion(2);
-
-        detachWithoutMetadataReplica();
-
-        assertThat(RepositoryState.read(fixture.createServices(), sourceId)).isEmpty();
-    }
-
-    @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void salvageKeepsRepositoryWhoseOldPoolWasCollected() {
         detachWithoutMetadataReplica();

@@ -85,7 +85,7 @@ class SegmentTest {
 
     @Test
     void largeGraphNodeStartsANewPage() {
-        assertThat(writeNodes(2, List.of(createNode(1, 15_000), createNode(2, 255_000)))
+        assertThat(writeNodes(List.of(createNode(1, 15_000), createNode(2, 255_000)))
                         .getGraphPagesList())
                 .hasSize(2)
                 .allMatch(SegmentTest::fitsChunk);
@@ -97,7 +97,7 @@ class SegmentTest {
         List<GraphNode> nodes = List.of(createNode(1, 10), createNode(2, introducedBytes), createNode(3, 10));
         table.getValues().clear();
 
-        Segment segment = new Segment(chunks, createEmptyHeaderPointer(), writeNodes(3, nodes));
+        Segment segment = new Segment(chunks, createEmptyHeaderPointer(), writeNodes(nodes));
 
         assertThat(table.getValues().values()).allMatch(chunk -> chunk.length <= ChunkStore.MAX_CHUNK_BYTES);
         assertThat(segment.listAllKeys())
@@ -108,20 +108,13 @@ class SegmentTest {
         }
     }
 
-    @Test
-    void graphPageIsNotSplitBeforeVersion3() {
-        assertThat(writeNodes(2, List.of(createNode(1, 300_000))).getGraphPagesList())
-                .singleElement()
-                .matches(page -> page.getContinuationsCount() == 0 && !fitsChunk(page));
-    }
-
-    private SegmentHeader writeNodes(int clusterVersion, List<GraphNode> nodes) {
+    private SegmentHeader writeNodes(List<GraphNode> nodes) {
         ChunkWriter chunkWriter = chunks.createWriter(WRITE_ID);
         SegmentHeader header = new SegmentWriter(
                         chunkWriter,
                         new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
                         0,
-                        clusterVersion,
+                        /* clusterVersion= */ 3,
                         ByteString.EMPTY,
                         /* hasDirectory= */ false)
                 .finish(nodes);

@@ -12,6 +12,6 @@ record ClientContext(
 
         EventConsumer events,
         RefusalChecker refusals,
-        int initialClusterVersion,
+
         int clockMarginSeconds,
         int poolNumberCount) {}

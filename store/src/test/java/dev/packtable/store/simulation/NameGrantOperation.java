@@ -6,7 +6,6 @@ import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.table.ClusterVersion;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -28,9 +27,7 @@ final class NameGrantOperation extends Operation {
                     "the only repository of %s refuses a grant",
                     name);
         }
-        if (!ClusterVersion.V3.isEnabledAt(context.initialClusterVersion())) {
-            return;
-        }
+
         // The issuer's clock is as wrong as the margin allows.
         long skewMicros = TimeUnit.SECONDS.toMicros(context.clockMarginSeconds()) - 1_000;
         for (Model.NameUse use : uses) {

@@ -17,7 +17,6 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.table.ClusterVersion;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** A push, or a call of the ref API, which is a push without a pack. */
 final class PushOperation extends Operation {
     private static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
-    private static final int SHORT_QUARANTINE_ID_LENGTH = 32;
 
     private final Kind kind;
     private final RepositoryName sourceName;
@@ -55,7 +53,7 @@ final class PushOperation extends Operation {
     private PackCodec.Pack pack = new PackCodec.Pack(new byte[0], ObjectSet.EMPTY, ObjectSet.EMPTY);
     private @Nullable List<RefCommand> policyCommands;
     private boolean isOpeningQuarantine;
-    private boolean hasQuarantineOfOldVersion;
+
     private List<RefCommand> appliedCommands = List.of();
 
     enum Kind {
@@ -106,11 +104,6 @@ final class PushOperation extends Operation {
     boolean mayHaveExpiredQuarantine() {
         return context.faults().hasClockJumped()
                 || context.scheduler().getTimeNanos() - getStartNanos() >= QUARANTINE_RETENTION.toNanos();
-    }
-
-    /** Returns whether the policy had a quarantine that cannot follow a detach. Its verdict must then not be used. */
-    boolean hasQuarantineOfOldVersion() {
-        return hasQuarantineOfOldVersion;
     }
 
     /** Returns the objects whose copies in the pool a quarantine may need. */
@@ -260,8 +253,6 @@ final class PushOperation extends Operation {
     /** Reads the pushed objects in a new request, as a pre-receive callback does. */
     private void checkQuarantine(RepositoryStore store, PendingPush.Quarantine quarantine) {
         Repository repository;
-        hasQuarantineOfOldVersion = !ClusterVersion.V3.isEnabledAt(context.initialClusterVersion())
-                && quarantine.getId().length() == SHORT_QUARANTINE_ID_LENGTH;
         try (quarantine) {
             isOpeningQuarantine = true;
             repository = store.open(name);
@@ -271,11 +262,12 @@ final class PushOperation extends Operation {
             if (opened.isEmpty()) {
                 boolean isDetached = listStates(name).stream()
                         .anyMatch(state -> !state.pool().equals(target.pool()));
-                boolean mustFollowDetach =
-                        ClusterVersion.V3.isEnabledAt(context.initialClusterVersion()) && !mayHaveExpiredQuarantine();
+
                 // A front end whose clock is ahead deletes the quarantine as abandoned.
                 checkInvariant(
-                        context.faults().hasClockJumped() || wasAbsent(name) || (isDetached && !mustFollowDetach),
+                        context.faults().hasClockJumped()
+                                || wasAbsent(name)
+                                || (isDetached && mayHaveExpiredQuarantine()),
                         "the open quarantine of %s is absent",
                         target);
                 return;

@@ -24,10 +24,7 @@ record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration graceP
             return hasOutlastedGracePeriod(operation);
         }
         if (message.matches(".* was renamed(, detached)? or deleted during the request")) {
-            return hasChanged(operation, ModelRepository::id)
-                    || (operation instanceof PushOperation push
-                            && push.hasQuarantineOfOldVersion()
-                            && hasChanged(push, ModelRepository::pool));
+            return hasChanged(operation, ModelRepository::id);
         }
         if (message.matches("pool \\S+ was deleted")) {
             return hasChanged(operation, state -> List.of(state.id(), state.pool()))

@@ -109,7 +109,7 @@ final class Simulation {
                 .mapToObj(i -> new RepositoryName("test/r" + i))
                 .toList();
         model = new Model(scheduler, names, graph, storage, scratchDirectory);
-        EventConsumer events = new EventConsumer(metadata.getClusterVersion());
+        EventConsumer events = new EventConsumer();
         checker = new StepChecker(scheduler, model, events, graph, storage, options, hasFewNumbers());
         tables = new Tables(
                 new SimulatedContentTable(
@@ -134,7 +134,6 @@ final class Simulation {
                 model,
                 events,
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
-                metadata.getClusterVersion(),
                 thresholds.get(Threshold.CLOCK_MARGIN_SECONDS),
                 thresholds.get(Threshold.POOL_NUMBER_COUNT));
         workload = new Workload(context, focus);

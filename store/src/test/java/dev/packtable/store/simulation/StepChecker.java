@@ -135,7 +135,7 @@ final class StepChecker {
                 }
                 checkInvariant(operation != null, "background work changed a repository: %s", transition);
                 operation.recordEffect(transition);
-                events.recordTransition(transition, operation);
+                events.recordTransition(transition);
             });
             pool.ifPresent(id -> getPoolChecker(id)
                     .checkAfterWrite(

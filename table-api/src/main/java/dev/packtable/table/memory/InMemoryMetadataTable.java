@@ -2,7 +2,6 @@ package dev.packtable.table.memory;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.table.BatchedWrite;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Counters;
 import dev.packtable.table.KeyRange;
@@ -112,6 +111,11 @@ public class InMemoryMetadataTable implements MetadataTable {
         return child;
     }
 
+    /** Loses the partitions whose names start with {@code prefix}, like a table from before they were introduced. */
+    public synchronized void deletePartitions(String prefix) {
+        partitions.keySet().removeIf(partition -> partition.toStringUtf8().startsWith(prefix));
+    }
+
     /** Returns an action that loses all writes since this call, like a recovery from a stale replica. */
     public synchronized Runnable createRollback() {
         var savedPartitions = new HashMap<>(partitions);
@@ -120,9 +124,7 @@ public class InMemoryMetadataTable implements MetadataTable {
             synchronized (this) {
                 partitions.clear();
                 partitions.putAll(savedPartitions);
-                version += ClusterVersion.V3.isEnabledAt(clusterVersion)
-                        ? VERSIONS_PER_LOSSY_RECOVERY
-                        : VERSIONS_PER_GENERATION;
+                version += VERSIONS_PER_LOSSY_RECOVERY;
             }
         };
     }
