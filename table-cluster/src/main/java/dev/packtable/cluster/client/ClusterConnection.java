@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +83,9 @@ public final class ClusterConnection implements NodeCaller {
     private final AtomicReference<@Nullable TabletMap> map = new AtomicReference<>();
     private final AtomicLong lastMapFetchNanos;
     private final AtomicLong lastMapSearchNanos;
+
+    /** The nodes that ran an unsupported release at their last ping. */
+    private final Set<String> unsupportedNodeIds = ConcurrentHashMap.newKeySet();
 
     private volatile String lastPingError = "no seed has answered";
 
@@ -163,6 +167,10 @@ public final class ClusterConnection implements NodeCaller {
             return versionCheck.test(getMap().getRecord(), self.getSoftware())
                     ? CompletableFuture.completedFuture(getMap())
                     : CompletableFuture.failedFuture(new UnavailableException(describeUnsupportedVersion()));
+        }
+        if (!seeds.isEmpty() && seeds.stream().map(NodeRecord::getId).allMatch(unsupportedNodeIds::contains)) {
+            return CompletableFuture.failedFuture(new UnavailableException(
+                    Reply.UNSUPPORTED_RELEASE.response().getError()));
         }
         if (deadline.isExpired()) {
             return CompletableFuture.failedFuture(deadline.createFailure(
@@ -246,6 +254,11 @@ public final class ClusterConnection implements NodeCaller {
                         }
                     } else {
                         lastPingError = node.getId() + ": " + reply.response().getError();
+                    }
+                    if (reply.isUnsupportedRelease()) {
+                        unsupportedNodeIds.add(node.getId());
+                    } else {
+                        unsupportedNodeIds.remove(node.getId());
                     }
                     receiveMap(node.getId(), reply.response().getPong().getMap());
                     return reply;

@@ -7,6 +7,7 @@ import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.Software;
+import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.table.Cell;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
@@ -84,6 +85,15 @@ class VersionMigrationTest {
         assertMigrated();
         cluster.assertFullyReplicated(cells);
         return hasCrashed.getAsBoolean();
+    }
+
+    @Test
+    void clientFailsBeforeItsDeadlineIfEverySeedRunsRelease02() {
+        refuseRelease02();
+
+        assertThatThrownBy(new SimulatedClient(cluster, "new-client")::getValue)
+                .isInstanceOf(UnavailableException.class)
+                .hasMessage(Reply.UNSUPPORTED_RELEASE.response().getError());
     }
 
     @Test
