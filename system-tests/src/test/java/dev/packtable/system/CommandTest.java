@@ -16,8 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The {@code demo}, {@code repository}, {@code verify} and {@code token} commands. */
 @Tag("long")
 class CommandTest {
-    /** The demo takes the first free ports from 7400. This block keeps two test runs from probing them at once. */
-    private static final int DEMO_LOCK_BASE_PORT = 21_900;
 
     private TestCluster cluster;
     private Frontend frontend;
@@ -33,8 +31,10 @@ class CommandTest {
 
     @Test
     void demoPasses() {
-        try (var _ = PortBlock.reserveAt(DEMO_LOCK_BASE_PORT)) {
-            assertThat(Packtable.execute("demo").expectSuccess()).contains("The demo passed");
+        try (PortBlock ports = PortBlock.reserveAny()) {
+            assertThat(Packtable.execute("demo", "--base-port", ports.getBasePort())
+                            .expectSuccess())
+                    .contains("The demo passed");
         }
     }
 

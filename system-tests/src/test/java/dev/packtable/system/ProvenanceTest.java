@@ -239,7 +239,6 @@ class ProvenanceTest extends TransferTestBase {
 
     @Test
     void adoptsWhatClusterVersion2Imported() throws Exception {
-
         otherCluster.run("import", sourceDirectory);
         otherCluster.deleteTransferRecords();
         source.setRef(MAIN, history.get(3));

@@ -23,11 +23,14 @@ public final class DemoCommand implements Callable<Integer> {
             description = "Push the branches and tags of this repository. Default: a generated history.")
     private @Nullable Path source;
 
+    @Option(names = "--base-port", paramLabel = "P", description = LaunchOptions.BASE_PORT_DESCRIPTION)
+    private @Nullable Integer basePort;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Path sourceGitDirectory = source == null ? null : resolveGitDirectory(source);
         Path directory = Files.createTempDirectory("packtable-demo-");
-        LocalCluster cluster = LocalCluster.prepare(directory.resolve("cluster"), new LaunchOptions());
+        LocalCluster cluster = LocalCluster.prepare(directory.resolve("cluster"), LaunchOptions.withBasePort(basePort));
         cluster.stopOnExit(() -> FileUtils.delete(directory.toFile(), FileUtils.RECURSIVE));
         new DemoScenario(cluster, directory).run(sourceGitDirectory);
         System.out.println("The demo passed. To keep a cluster running: packtable cluster start");

@@ -11,6 +11,10 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start}. One that is not given leaves an existing cluster's setting as it is. */
 public final class LaunchOptions {
+    public static final String BASE_PORT_DESCRIPTION =
+            "Each node gets 4 ports, counted from P. Default: the first free range from " + Ports.DEFAULT_BASE_PORT
+                    + ".";
+
     static final int DEFAULT_STORAGE_NODE_COUNT = 3;
     static final int DEFAULT_FRONTEND_COUNT = 2;
 
@@ -22,11 +26,7 @@ public final class LaunchOptions {
     @Nullable
     Integer frontendCount;
 
-    @Option(
-            names = "--base-port",
-            paramLabel = "P",
-            description = "Each node gets 4 ports, counted from P. Default: the first free range from "
-                    + Ports.DEFAULT_BASE_PORT + ".")
+    @Option(names = "--base-port", paramLabel = "P", description = BASE_PORT_DESCRIPTION)
     @Nullable
     Integer basePort;
 
@@ -74,6 +74,12 @@ public final class LaunchOptions {
 
     @Option(names = "--storage-setting", paramLabel = "KEY=VALUE", description = "Set a key on every storage node.")
     Map<String, String> storageSettings = new LinkedHashMap<>();
+
+    public static LaunchOptions withBasePort(@Nullable Integer basePort) {
+        LaunchOptions options = new LaunchOptions();
+        options.basePort = basePort;
+        return options;
+    }
 
     /** Returns the configuration keys to set, with their values as YAML. */
     Map<String, String> collectSettings(Role role) {

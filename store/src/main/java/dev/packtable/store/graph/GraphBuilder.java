@@ -35,7 +35,6 @@ public final class GraphBuilder {
 
     /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk. */
     public GraphBuilder(StoreServices services, ObjectLoader loader, int maxNodeCount, long maxSpanBytes) {
-
         runtime = services.runtime();
 
         remainingSpanBytes = maxSpanBytes;

@@ -221,7 +221,6 @@ record TableRepository(
                     pack,
                     progress);
         } catch (UnknownOutcomeException e) {
-
             events.signalChange();
             throw e;
         } catch (NumbersExhaustedException e) {

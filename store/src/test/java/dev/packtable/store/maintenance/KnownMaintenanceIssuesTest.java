@@ -129,7 +129,6 @@ class KnownMaintenanceIssuesTest {
         salvagePool();
 
         try (RepositoryStore store = fixture.createColdStore()) {
-
             assertFixed(
                     "[imported tags]",
                     () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))
