@@ -11,7 +11,6 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
-import dev.packtable.table.memory.InMemoryMetadataTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.file.Path;
@@ -29,7 +28,6 @@ import org.roaringbitmap.RoaringBitmap;
 class GraphBuilderTest {
     private static final int FIRST_BLOB_NUMBER = 10_000;
 
-    private InMemoryMetadataTable metadata;
     private StoreServices services;
     private ObjectLoader loader;
     private GraphBuilder builder;
@@ -38,7 +36,6 @@ class GraphBuilderTest {
     @BeforeEach
     void createPool(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
-        metadata = (InMemoryMetadataTable) fixture.tables.metadata();
         services = fixture.createServices();
         loader = services.readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool()).loader();
         createBuilder(Long.MAX_VALUE);
