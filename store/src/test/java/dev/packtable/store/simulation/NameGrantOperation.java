@@ -22,8 +22,9 @@ final class NameGrantOperation extends Operation {
         GrantIssuance untimed = GrantIssuance.withoutTime(getLabel());
         if (context.model().listNameUses(name).size() == 1) {
             boolean isAccepted = repository.acceptsNameGrant(untimed);
+            // A request can be paused until the repository has lost the name and the history of that name has expired.
             checkInvariant(
-                    isAccepted || context.model().listNameUses(name).size() > 1,
+                    isAccepted || context.model().listNameUses(name).size() > 1 || wasAbsent(name),
                     "the only repository of %s refuses a grant",
                     name);
         }
