@@ -5,6 +5,7 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -21,6 +22,7 @@ import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.WriteResult;
 import java.io.ByteArrayInputStream;
@@ -37,6 +39,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +53,11 @@ class PushBatchTest {
     private final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     private StoreFixture fixture;
     private RepositoryStore store;
+    private MemoryPool memory;
     private ObjectId base;
+    private volatile long monotonicNanos;
+    private volatile int maxBatchSize = Integer.MAX_VALUE;
+    private volatile CompletableFuture<Boolean> commitPermission = CompletableFuture.completedFuture(true);
     private volatile boolean isOutcomeLost;
     private Executable beforeBatch = () -> {};
 
@@ -62,6 +69,7 @@ class PushBatchTest {
         fixture.store.fork(UPSTREAM, FORK, _ -> {}, UnaryOperator.identity());
 
         StoreRuntime runtime = createRuntime();
+        memory = runtime.getMemory();
         StoreOptions options = StoreFixture.createOptions(directory, false);
         store = new TableRepositoryStore(
                 new Tables(fixture.chunks, fixture.objectIndex, new BatchRecorder(fixture.tables.metadata())),
@@ -129,6 +137,32 @@ class PushBatchTest {
     }
 
     @Test
+    void pushIsRefusedWhileAFullBatchWaitsTooLong() throws Exception {
+        maxBatchSize = 1;
+        commitPermission = new CompletableFuture<>();
+        Callable<RefResult> late = createPush(UPSTREAM, "late", createCommit("late"));
+        beforeBatch = () -> {
+            try {
+                await().atMost(Duration.ofMinutes(1)).until(() -> batchSizes.size() == 1);
+                monotonicNanos = Duration.ofMillis(1001).toNanos();
+                assertThatThrownBy(late::call)
+                        .isInstanceOf(UnavailableException.class)
+                        .hasMessageContaining("overloaded");
+            } finally {
+                commitPermission.complete(true);
+            }
+        };
+
+        List<Future<RefResult>> results = pushTogether(List.of(
+                createPush(UPSTREAM, "a", createCommit("a")),
+                createPush(UPSTREAM, "b", createCommit("b")),
+                createPush(UPSTREAM, "c", createCommit("c"))));
+
+        assertThat(results).map(Future::resultNow).containsOnly(UPDATED);
+        assertThat(late.call()).isEqualTo(UPDATED);
+    }
+
+    @Test
     void unknownOutcomeReachesEveryPush() throws Exception {
         isOutcomeLost = true;
 
@@ -192,7 +226,11 @@ class PushBatchTest {
             try {
                 await().atMost(Duration.ofMinutes(1)).until(hasWriter::isDone);
                 for (Callable<RefResult> push : pushes) {
-                    results.add(threads.submit(push));
+                    RequestContext request = new RequestContext(memory, 1 << 20, Runnable::run, () -> false);
+                    request.setCommitWaitListener(waitingCount::incrementAndGet);
+                    FutureTask<RefResult> result = new FutureTask<>(push);
+                    threads.execute(() -> request.runRequest(result));
+                    results.add(result);
                     await().atMost(Duration.ofMinutes(1)).until(() -> waitingCount.get() == results.size());
                 }
                 assertDoesNotThrow(beforeBatch);
@@ -204,7 +242,7 @@ class PushBatchTest {
         return results;
     }
 
-    /** Allows one writer per pool, and lets no wait for a batch time out. */
+    /** Allows one writer per pool, and stops the monotonic clock so that no wait for a batch times out. */
     private StoreRuntime createRuntime() {
         StoreRuntime system = new SystemRuntime(fixture.metrics);
         return (StoreRuntime) Proxy.newProxyInstance(
@@ -212,12 +250,11 @@ class PushBatchTest {
                     if (method.getName().equals("exceeds") && arguments[0] == Threshold.POOL_WRITER_COUNT) {
                         return (long) arguments[1] > 1;
                     }
-                    if (method.getName().equals("await")
-                            && arguments.length == 2
-                            && ((Duration) arguments[1]).toMillis() >= 100) {
-                        waitingCount.incrementAndGet();
-                        system.await((CompletableFuture<?>) arguments[0]);
-                        return true;
+                    if (method.getName().equals("exceeds") && arguments[0] == Threshold.BATCH_PUSH_COUNT) {
+                        return (long) arguments[1] > maxBatchSize;
+                    }
+                    if (method.getName().equals("getMonotonicNanos")) {
+                        return monotonicNanos;
                     }
                     return method.invoke(system, arguments);
                 });
@@ -247,6 +284,7 @@ class PushBatchTest {
                 List<Mutation> mutations,
                 List<BatchedWrite> followers) {
             batchSizes.add(followers.size());
+            var _ = commitPermission.join();
             List<WriteResult> results = table.writeBatch(partition, conditions, mutations, followers);
             if (isOutcomeLost) {
                 throw new UnknownOutcomeException("injected", null);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A push that has done all its computing and reading, and waits for a {@link PushBatch}. Its thread must keep the pack open until
@@ -24,8 +25,10 @@ final class BatchedPush {
         COMMITTED,
         /** The conditions on its repository failed. Its objects are published, and no ref reaches them. */
         CONFLICT,
-        /** Nothing of it is published, and its object numbers are void. */
-        EXCLUDED
+        /** It has an object of another writer. Nothing of it is published, and its object numbers are void. */
+        EXCLUDED,
+        /** Like {@link #EXCLUDED}, because the conditions of the whole batch failed. */
+        BATCH_CONFLICT
     }
 
     /** {@code roundTripCount} is the number of sequential table calls of the batch. */
@@ -43,13 +46,13 @@ final class BatchedPush {
     final List<NumberedObject> objects;
     final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    /** Completes with the batch that this push must start, or with an empty list together with {@link #result}. */
-    final CompletableFuture<List<BatchedPush>> turn = new CompletableFuture<>();
+    /** The numbers of its earlier attempts. They have index cells, and will never be published. */
+    final RoaringBitmap voidNumbers;
 
     /** {@code write} has all that the push publishes, except its segment. */
-    BatchedPush(ObjectLoader loader, PoolWrite write, Optional<NewObjects> newObjects) {
+    BatchedPush(ObjectLoader loader, PoolWrite write, Optional<NewObjects> newObjects, RoaringBitmap voidNumbers) {
         this.loader = loader;
-        var _ = result.whenComplete((_, _) -> turn.complete(List.of()));
+        this.voidNumbers = voidNumbers;
         this.write = write.toBatchedWrite(newObjects.isPresent());
         writeBytes = Stream.concat(this.write.mutations().stream(), this.write.conflictMutations().stream())
                 .mapToInt(Mutation::getSizeBytes)

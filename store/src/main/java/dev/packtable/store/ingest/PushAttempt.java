@@ -1,5 +1,7 @@
 package dev.packtable.store.ingest;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RequestCancellation;
@@ -15,6 +17,7 @@ import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.table.ClusterVersion;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** One attempt to apply a parsed push to one snapshot. Only its {@link Retry} passes anything on to the next. */
 record PushAttempt(
@@ -39,14 +42,25 @@ record PushAttempt(
      *
      * @param staged the stored work of an earlier attempt, which is checked again before it is used
      * @param refs the ref layer that was stored for {@code staged}
+     * @param voidNumbers numbers of earlier attempts that no write can publish; null if the new objects must not join a batch
      */
     record Retry(
             CommandSet commands,
             boolean isFirst,
             @Nullable StagedPush staged,
-            @Nullable StagedRefs refs) implements Result {
-        static Retry fromStart(CommandSet commands, boolean isFirst) {
-            return new Retry(commands, isFirst, null, null);
+            @Nullable StagedRefs refs,
+            @Nullable RoaringBitmap voidNumbers)
+            implements Result {
+        static Retry createFirst(CommandSet commands) {
+            return new Retry(commands, /* isFirst= */ true, null, null, new RoaringBitmap());
+        }
+
+        static Retry fromStart(CommandSet commands) {
+            return fromStaged(commands, null, null);
+        }
+
+        static Retry fromStaged(CommandSet commands, @Nullable StagedPush staged, @Nullable StagedRefs refs) {
+            return new Retry(commands, /* isFirst= */ false, staged, refs, null);
         }
     }
 
@@ -55,7 +69,7 @@ record PushAttempt(
         try {
             return applyCommands(commands, retry);
         } catch (StaleSnapshotException | QuarantineWriter.ConflictException _) {
-            return Retry.fromStart(commands, /* isFirst= */ false);
+            return Retry.fromStart(commands);
         }
     }
 
@@ -93,7 +107,7 @@ record PushAttempt(
         PushedHistory history = validator.computeHistory(bases, defects, progress);
         // Git takes the empty tree to exist in every repository, so some clients never store or send it.
         if (validator.hasUnconnectedTip(history) && packIndex.tryAddEmptyTree()) {
-            return run(Retry.fromStart(commands, retry.isFirst()));
+            return run(new Retry(commands, retry.isFirst(), null, null, retry.voidNumbers()));
         }
         ValidatedPush validated = validator.validate(history, defects);
         if (validated.commands().isEmpty()) {
@@ -103,35 +117,50 @@ record PushAttempt(
         if (!isBatchable(numbered, retry)) {
             return storeAndCommit(commands, numbered, progress);
         }
-        return batcher.tryRunAlone(loader.getPoolId(), () -> storeAndCommit(commands, numbered, progress))
-                .orElseGet(() -> commitInBatch(commands, numbered));
+        return batcher.tryRunAlone(loader.getSnapshot(), () -> storeAndCommit(commands, numbered, progress))
+                .orElseGet(() -> commitInBatch(commands, numbered, retry, assumesAllNew));
     }
 
-    /** A retry would find the index cells of its earlier attempt, and so be excluded from a batch. */
+    /** Any other retry would find the index cells of its earlier attempt, and so be excluded from a batch. */
     private boolean isBatchable(StagedPush push, Retry retry) {
         return !stager.isStoredPack()
                 && request.parts().isEmpty()
                 && services.metadata().isEnabled(ClusterVersion.V4)
                 && RefOverlay.canHold(services.runtime(), push.updates())
                 && push.newObjects()
-                        .map(objects -> retry.isFirst() && objects.isBatchable())
+                        .map(objects -> retry.voidNumbers() != null && objects.isBatchable())
                         .orElse(true);
     }
 
-    private Result commitInBatch(CommandSet commands, StagedPush push) {
+    private Result commitInBatch(CommandSet commands, StagedPush push, Retry retry, boolean assumesAllNew) {
         push.newObjects().ifPresent(NewObjects::checkForCollisionAttacks);
         PoolWrite write = new PushCommitter(services, snapshot.state(), push, request).createWrite(/* refs= */ null);
-        BatchedPush batched = new BatchedPush(snapshot.getLoader(), write, push.newObjects());
+        BatchedPush batched = new BatchedPush(
+                snapshot.getLoader(),
+                write,
+                push.newObjects(),
+                requireNonNullElseGet(retry.voidNumbers(), RoaringBitmap::new));
+        if (!batched.voidNumbers.isEmpty()) {
+            services.runtime().recordPath(RarePath.PUSH_JOINS_SECOND_BATCH);
+        }
         commands.checkAccess();
         RequestCancellation.checkCancelled();
         return switch (batcher.commitInBatch(batched)) {
             case COMMITTED -> finishCommitted(commands, push);
             case CONFLICT -> {
                 services.runtime().recordPath(RarePath.PUSH_CONFLICT_IN_BATCH);
-                yield new Retry(commands, /* isFirst= */ false, push.withoutObjects(), null);
+                yield Retry.fromStaged(commands, push.withoutObjects(), null);
             }
-            case EXCLUDED -> Retry.fromStart(commands, /* isFirst= */ false);
+            // A cell that remains after a lookup is of an unpublished writer, which only a lone push can fence.
+            case EXCLUDED -> assumesAllNew ? createBatchableRetry(commands, batched) : Retry.fromStart(commands);
+            case BATCH_CONFLICT -> createBatchableRetry(commands, batched);
         };
+    }
+
+    private static Retry createBatchableRetry(CommandSet commands, BatchedPush unpublished) {
+        RoaringBitmap voidNumbers = unpublished.voidNumbers.clone();
+        unpublished.objects.forEach(object -> voidNumbers.add(object.number()));
+        return new Retry(commands, /* isFirst= */ false, null, null, voidNumbers);
     }
 
     private Result finishCommitted(CommandSet commands, StagedPush push) {
@@ -143,7 +172,7 @@ record PushAttempt(
         ObjectLoader loader = snapshot.getLoader();
         StagedPush staged = stager.storeObjects(numbered, loader, progress);
         return staged.segment().stream().anyMatch(segment -> segment.hasDuplicates(loader))
-                ? Retry.fromStart(commands, /* isFirst= */ false)
+                ? Retry.fromStart(commands)
                 : commit(commands, staged, null);
     }
 
@@ -166,13 +195,13 @@ record PushAttempt(
         // The push's own index write may be how this front end learns of a recovery.
         if (IndexRebuild.isDue(services.index(), snapshot.getLoader())) {
             IndexRebuild.rebuildIndex(services, snapshot.getLoader());
-            return Retry.fromStart(commands, /* isFirst= */ false);
+            return Retry.fromStart(commands);
         }
         PushCommitter committer = new PushCommitter(services, snapshot.state(), staged, request);
         StagedRefs refs = committer.stageRefs(earlierRefs);
         commands.checkAccess();
         return committer.tryCommit(refs, transaction)
                 ? finishCommitted(commands, staged)
-                : new Retry(commands, /* isFirst= */ false, staged, refs);
+                : Retry.fromStaged(commands, staged, refs);
     }
 }

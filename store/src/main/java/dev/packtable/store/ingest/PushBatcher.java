@@ -4,29 +4,38 @@ import dev.packtable.store.RequestContext;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.pool.PoolSnapshot;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.MetadataTable;
+import dev.packtable.table.UnavailableException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Group commit. Thread-safe. A process runs a few writers per pool at once, each a lone push or a {@link PushBatch}. Further
- * pushes wait, and form the next batch when a writer ends or enough have gathered. See journal/group-commit.md.
+ * Group commit. Thread-safe. A process runs a few writers per pool at once, each a lone push or a {@link PushBatch}. Further pushes
+ * gather in a batch until a writer ends and the {@link CommitPacer} allows the next, so slow storage gets larger writes and not more.
+ * See journal/group-commit.md.
  */
 final class PushBatcher {
-    /** A push starts a batch after this wait, so that the timeouts of an unavailable table do not add up. */
-    private static final Duration MAX_QUEUE_TIME = Duration.ofMillis(200);
+    /** A batch is overdue after this wait, since the running writers may be waiting for a failed node that it does not need. */
+    private static final long MAX_GATHER_NANOS = CommitPacer.MAX_INTERVAL.toNanos();
+
+    /** New pushes are refused while a full batch has waited for longer. */
+    private static final Duration MAX_BACKLOG_AGE = Duration.ofSeconds(1);
+
+    /** Outlasts a leader election. */
+    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(10);
 
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int MAX_UNRESERVED_BYTES = 48 << 10;
@@ -35,57 +44,95 @@ final class PushBatcher {
     /** Leaves space for the segment's record. */
     private static final int MAX_WRITE_BYTES = MetadataTable.MAX_WRITE_BYTES / 4;
 
-    /** Exists while its pool has a writer. Guarded by the batcher. */
+    /** Exists while its pool has a writer or a waiting batch. Guarded by the batcher. */
     private static final class PoolQueue {
-        final SequencedSet<BatchedPush> waiting = new LinkedHashSet<>();
+        final Deque<WaitingBatch> waiting = new ArrayDeque<>();
         int writerCount;
+        boolean hasRecentCompetitor;
+    }
+
+    /** Guarded by the batcher. */
+    private final class WaitingBatch {
+        final List<BatchedPush> pushes = new ArrayList<>();
+        final long creationNanos = runtime.getMonotonicNanos();
+        CompletableFuture<Boolean> wakeUpSignal = new CompletableFuture<>();
+        long payloadBytes;
+        long objectCount;
+        long writeBytes;
+        boolean isFull;
+
+        boolean tryAddPush(BatchedPush push) {
+            if (!pushes.isEmpty()) {
+                if (!push.hasSameControl(pushes.getFirst())) {
+                    return false;
+                }
+                isFull |= runtime.exceeds(Threshold.BATCH_PUSH_COUNT, pushes.size() + 1L)
+                        || payloadBytes + push.entries.getPayloadBytes() > MAX_PAYLOAD_BYTES
+                        || objectCount + push.ids.size() > MAX_OBJECT_COUNT
+                        || writeBytes + push.writeBytes > MAX_WRITE_BYTES;
+                if (isFull) {
+                    return false;
+                }
+            }
+            payloadBytes += push.entries.getPayloadBytes();
+            objectCount += push.ids.size();
+            writeBytes += push.writeBytes;
+            return pushes.add(push);
+        }
+
+        long getAgeNanos() {
+            return runtime.getMonotonicNanos() - creationNanos;
+        }
     }
 
     private final StoreServices services;
     private final StoreRuntime runtime;
+    private final CommitPacer pacer;
     private final Map<PoolId, PoolQueue> queues = new HashMap<>();
 
-    PushBatcher(StoreServices services) {
+    PushBatcher(StoreServices services, CommitPacer pacer) {
         this.services = services;
+        this.pacer = pacer;
         runtime = services.runtime();
     }
 
-    /** Runs {@code writer} on this thread, unless {@code pool} has its limit of writers. */
-    <T> Optional<T> tryRunAlone(PoolId pool, Supplier<T> writer) {
+    /** Throws {@link UnavailableException} if pushes into {@code pool} arrive faster than storage commits them. */
+    synchronized void checkBacklog(PoolId pool) {
+        PoolQueue queue = queues.get(pool);
+        if (queue != null
+                && queue.waiting.stream()
+                        .anyMatch(batch -> batch.isFull && batch.getAgeNanos() > MAX_BACKLOG_AGE.toNanos())) {
+            throw createRefusal(MAX_BACKLOG_AGE);
+        }
+    }
+
+    /** Runs {@code writer} on this thread, unless it would have to wait. */
+    <T> Optional<T> tryRunAlone(PoolSnapshot snapshot, Supplier<T> writer) {
+        PoolId pool = snapshot.id();
         synchronized (this) {
-            PoolQueue queue = getQueue(pool);
-            if (!hasCapacity(queue)) {
+            PoolQueue queue = queues.get(pool);
+            if ((queue != null && (!queue.waiting.isEmpty() || !hasCapacity(queue.writerCount)))
+                    || pacer.computeDelayNanos(snapshot) > 0) {
                 return Optional.empty();
             }
-            queue.writerCount++;
+            startWriter(pool);
         }
         try {
             return Optional.of(writer.get());
         } finally {
-            assignBatch(finishWriter(pool));
+            finishWriter(pool);
         }
     }
 
     /** Returns when the batch of {@code push} has ended, even if the caller is interrupted. Throws what that batch threw. */
     BatchedPush.Outcome commitInBatch(BatchedPush push) {
         PoolId pool = push.loader.getPoolId();
-        List<BatchedPush> batch;
-        synchronized (this) {
-            PoolQueue queue = getQueue(pool);
-            queue.waiting.add(push);
-            batch = isBatchDue(queue) ? takeBatch(queue, queue.waiting.getFirst()) : List.of();
-        }
-        assignBatch(batch);
-
+        // The task has the priority of this request but not its context, so no client's disconnection cancels it.
+        addPush(pool, push).ifPresent(batch -> runtime.startIoTask(() -> runBatch(pool, batch)));
         if (push.entries.getPayloadBytes() <= MAX_UNRESERVED_BYTES) {
             RequestContext.startCommitWait();
         }
         RequestCpu.callWithoutCpuPermit(() -> RequestContext.callAsRoundTrip(() -> {
-            if (!Tasks.join(runtime, push.turn, MAX_QUEUE_TIME)) {
-                assignBatch(takeBatchIfWaiting(pool, push));
-                Tasks.join(runtime, push.turn);
-            }
-            startBatch(pool, push.turn.resultNow());
             Tasks.join(runtime, push.result);
             return true;
         }));
@@ -96,78 +143,107 @@ final class PushBatcher {
         return result.outcome();
     }
 
-    /** The oldest push starts its batch, so that the batch has that request's priority, and not that of the previous writer. */
-    private static void assignBatch(List<BatchedPush> batch) {
-        if (!batch.isEmpty()) {
-            batch.getFirst().turn.complete(batch);
+    /** Returns the batch of {@code push} if that is new. */
+    private synchronized Optional<WaitingBatch> addPush(PoolId pool, BatchedPush push) {
+        PoolQueue queue = getQueue(pool);
+        for (WaitingBatch batch : queue.waiting.reversed()) {
+            if (batch.tryAddPush(push)) {
+                return Optional.empty();
+            }
+        }
+        WaitingBatch batch = new WaitingBatch();
+        var _ = batch.tryAddPush(push);
+        queue.waiting.add(batch);
+        onQueueChange(pool, queue);
+        return Optional.of(batch);
+    }
+
+    private void runBatch(PoolId pool, WaitingBatch batch) {
+        if (!awaitStart(pool, batch)) {
+            UnavailableException refusal = createRefusal(QUEUE_TIMEOUT);
+            batch.pushes.forEach(push -> push.result.completeExceptionally(refusal));
+            return;
+        }
+        boolean expectsCompetitor;
+        synchronized (this) {
+            expectsCompetitor = getQueue(pool).hasRecentCompetitor;
+        }
+        boolean hasCompetitor = new PushBatch(services, pacer, batch.pushes).run(expectsCompetitor);
+        synchronized (this) {
+            getQueue(pool).hasRecentCompetitor = hasCompetitor;
+            finishWriter(pool);
         }
     }
 
-    /** The task does not inherit the request's context, so no client's disconnection cancels it. */
-    private void startBatch(PoolId pool, List<BatchedPush> batch) {
-        if (!batch.isEmpty()) {
-            runtime.startIoTask(() -> {
-                new PushBatch(services, batch).run();
-                assignBatch(finishWriter(pool));
-            });
+    /** Removes {@code batch} from its queue, and returns whether it has become a writer. */
+    private boolean awaitStart(PoolId pool, WaitingBatch batch) {
+        while (true) {
+            CompletableFuture<Boolean> signal = new CompletableFuture<>();
+            long waitNanos;
+            synchronized (this) {
+                PoolQueue queue = getQueue(pool);
+                long delayNanos = computeDelayNanos(queue, batch);
+                waitNanos = Math.min(delayNanos, QUEUE_TIMEOUT.toNanos() - batch.getAgeNanos());
+                if (waitNanos <= 0) {
+                    queue.waiting.remove(batch);
+                    if (delayNanos <= 0) {
+                        startWriter(pool);
+                    }
+                    onQueueChange(pool, queue);
+                    return delayNanos <= 0;
+                }
+                batch.wakeUpSignal = signal;
+            }
+            var _ = Tasks.join(runtime, signal, Duration.ofNanos(waitNanos));
         }
     }
 
-    /** Returns the batch that replaces the writer, or an empty list. */
-    private synchronized List<BatchedPush> finishWriter(PoolId pool) {
+    /** Returns the time until {@code batch} starts, if {@code queue} does not change meanwhile. */
+    private long computeDelayNanos(PoolQueue queue, WaitingBatch batch) {
+        if (!batch.equals(queue.waiting.getFirst()) || !hasCapacity(queue.writerCount / 2)) {
+            return Long.MAX_VALUE;
+        }
+        if (queue.waiting.size() > 1) {
+            return 0;
+        }
+        long gatherNanos = MAX_GATHER_NANOS - batch.getAgeNanos();
+        return hasCapacity(queue.writerCount)
+                ? Math.min(
+                        gatherNanos,
+                        pacer.computeDelayNanos(batch.pushes.getLast().loader.getSnapshot()))
+                : gatherNanos;
+    }
+
+    private void startWriter(PoolId pool) {
+        getQueue(pool).writerCount++;
+        pacer.recordStart(pool);
+    }
+
+    private synchronized void finishWriter(PoolId pool) {
         PoolQueue queue = getQueue(pool);
         queue.writerCount--;
-        if (!queue.waiting.isEmpty() && isBatchDue(queue)) {
-            return takeBatch(queue, queue.waiting.getFirst());
-        }
-        if (queue.writerCount == 0) {
-            queues.remove(pool);
-        }
-        return List.of();
+        onQueueChange(pool, queue);
     }
 
-    private synchronized List<BatchedPush> takeBatchIfWaiting(PoolId pool, BatchedPush push) {
-        PoolQueue queue = queues.get(pool);
-        return queue != null && queue.waiting.contains(push) ? takeBatch(queue, push) : List.of();
+    private void onQueueChange(PoolId pool, PoolQueue queue) {
+        if (!queue.waiting.isEmpty()) {
+            queue.waiting.getFirst().wakeUpSignal.complete(true);
+        } else if (queue.writerCount == 0) {
+            queues.remove(pool);
+        }
     }
 
     private PoolQueue getQueue(PoolId pool) {
         return queues.computeIfAbsent(pool, _ -> new PoolQueue());
     }
 
-    /** A larger batch would save little more per push, and each of its steps would take longer. */
-    private boolean isBatchDue(PoolQueue queue) {
-        return hasCapacity(queue) || runtime.exceeds(Threshold.WAITING_PUSH_COUNT, queue.waiting.size());
+    private boolean hasCapacity(int writerCount) {
+        return !runtime.exceeds(Threshold.POOL_WRITER_COUNT, writerCount + 1L);
     }
 
-    private boolean hasCapacity(PoolQueue queue) {
-        return !runtime.exceeds(Threshold.POOL_WRITER_COUNT, queue.writerCount + 1L);
-    }
-
-    /** Removes {@code first} and the oldest pushes that fit with it from {@code queue}, and counts them as one writer. */
-    private static List<BatchedPush> takeBatch(PoolQueue queue, BatchedPush first) {
-        queue.writerCount++;
-        queue.waiting.addFirst(first);
-        List<BatchedPush> batch = new ArrayList<>();
-        long payloadBytes = 0;
-        long objectCount = 0;
-        long writeBytes = 0;
-        for (Iterator<BatchedPush> waiting = queue.waiting.iterator(); waiting.hasNext(); ) {
-            BatchedPush push = waiting.next();
-            if (push.hasSameControl(first)) {
-                payloadBytes += push.entries.getPayloadBytes();
-                objectCount += push.ids.size();
-                writeBytes += push.writeBytes;
-                if (!batch.isEmpty()
-                        && (payloadBytes > MAX_PAYLOAD_BYTES
-                                || objectCount > MAX_OBJECT_COUNT
-                                || writeBytes > MAX_WRITE_BYTES)) {
-                    break;
-                }
-                batch.add(push);
-                waiting.remove();
-            }
-        }
-        return batch;
+    private UnavailableException createRefusal(Duration waitTime) {
+        runtime.getMetrics().counter("packtable.push.batch.refusals").increment();
+        return new UnavailableException(
+                "the pool is overloaded (pushes wait over " + waitTime.toSeconds() + " s for earlier commits)");
     }
 }

@@ -49,7 +49,8 @@ public final class PushProcessor {
                 memory,
                 maxPackBytes,
                 refresher,
-                new SegmentStager(services, new NumberAllocator(services), /* isStoredPack= */ false));
+                new SegmentStager(
+                        services, new NumberAllocator(services), new CommitPacer(services), /* isStoredPack= */ false));
     }
 
     private PushProcessor(
@@ -65,7 +66,7 @@ public final class PushProcessor {
         this.memory = memory;
         this.maxPackBytes = maxPackBytes;
         this.stager = stager;
-        batcher = new PushBatcher(services);
+        batcher = new PushBatcher(services, stager.pacer());
     }
 
     /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any size or defect. */
@@ -76,7 +77,7 @@ public final class PushProcessor {
                 memory,
                 Long.MAX_VALUE,
                 RepositoryState::refresh,
-                new SegmentStager(services, stager.numbers(), /* isStoredPack= */ true));
+                new SegmentStager(services, stager.numbers(), stager.pacer(), /* isStoredPack= */ true));
     }
 
     /**
@@ -91,6 +92,7 @@ public final class PushProcessor {
             @Nullable InputStream input,
             ProgressListener progress)
             throws IOException {
+        batcher.checkBacklog(state.getId().pool());
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
         PushDefects defects = new PushDefects(selectTolerance(request), state);
         ScopedValue.CallableOp<PushOutcome, IOException> task = () -> {
@@ -136,7 +138,7 @@ public final class PushProcessor {
             PushDefects defects,
             ProgressListener progress) {
         var lastSnapshot = new AtomicReference<>(firstSnapshot);
-        var retry = new AtomicReference<>(PushAttempt.Retry.fromStart(new CommandSet(request), /* isFirst= */ true));
+        var retry = new AtomicReference<>(PushAttempt.Retry.createFirst(new CommandSet(request)));
         return PoolTransaction.call(runtime, "the push", transaction -> {
             PushSnapshot previous = lastSnapshot.get();
             PushSnapshot snapshot = transaction.isRetry() ? previous.refresh(refresher, request.policy()) : previous;
@@ -144,7 +146,7 @@ public final class PushProcessor {
             if (!snapshot.getLoader().getPoolId().equals(previous.getLoader().getPoolId())) {
                 // The staged chunks and numbers belong to the pool that the repository has left.
                 runtime.recordPath(RarePath.PUSH_FOLLOWS_DETACH);
-                retry.set(PushAttempt.Retry.fromStart(retry.get().commands(), /* isFirst= */ false));
+                retry.set(PushAttempt.Retry.fromStart(retry.get().commands()));
             }
             packIndex.getPack().setPool(snapshot.getLoader());
             defects.setState(snapshot.state());

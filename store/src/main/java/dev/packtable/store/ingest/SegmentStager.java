@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects of a validated push, and stores their chunks and index cells. */
-record SegmentStager(StoreServices services, NumberAllocator numbers, boolean isStoredPack) {
+record SegmentStager(StoreServices services, NumberAllocator numbers, CommitPacer pacer, boolean isStoredPack) {
     /** Stores nothing. */
     StagedPush assignNumbers(ValidatedPush push) {
         ObjectLoader loader = push.snapshot().getLoader();
@@ -75,7 +75,12 @@ record SegmentStager(StoreServices services, NumberAllocator numbers, boolean is
                     indexWrite,
                     () -> Tasks.runBoth(content.pack().getRuntime(), segmentWrite, collisionCheck));
         }
-        return new StagedSegment(services, writeId, stored.resultNow(), competitors);
+        SegmentBuilder.Result result = stored.resultNow();
+        return new StagedSegment(
+                services,
+                writeId,
+                new SegmentBuilder.Result(pacer.addWriterTag(result.record()), result.externalBases()),
+                competitors);
     }
 
     private static void writeIndexCells(

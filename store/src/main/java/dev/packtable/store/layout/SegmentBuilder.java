@@ -89,6 +89,20 @@ public final class SegmentBuilder {
         return createWriter(metadata, scratch, loader, chunks, maxObjectCount, Threshold.EMBEDDED_OBJECT_COUNT);
     }
 
+    /** Like {@link #createWriter}, for several pushes. Consecutive batches go to different tablets, since one could not take them all. */
+    public static SegmentWriter createBatchWriter(
+            PoolMetadata metadata, ScratchSpace scratch, ChunkWriter chunks, int objectCount) {
+        SegmentWriter writer = new SegmentWriter(
+                chunks,
+                scratch,
+                objectCount,
+                metadata.getClusterVersion(),
+                Codecs.encodeLongs(chunks.getRuntime().getRandom().nextLong()),
+                /* hasDirectory= */ false);
+        writer.markAsBatch();
+        return writer;
+    }
+
     private static SegmentWriter createWriter(
             PoolMetadata metadata,
             ScratchSpace scratch,

@@ -11,7 +11,9 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,14 +126,17 @@ public final class PushPause implements AutoCloseable {
         return Mutation.deleteRange(PoolCell.LEASE.getRange(LEASE_KIND, id.member()));
     }
 
-    /** Waits for up to {@link #DURATION} until the pushes of {@code id}, which a read has found paused, may continue. */
-    public static void awaitEnd(PoolMetadata metadata, StoreRuntime runtime, MemberId id) {
-        boolean isPaused = true;
-        for (long pollCount = DURATION.dividedBy(POLL_INTERVAL); isPaused && pollCount > 0; pollCount--) {
+    /**
+     * Waits for up to {@link #DURATION} while {@code isPaused} holds, and returns the last state. Thousands of pushes can wait, so {@code
+     * refresher} must share their reads.
+     */
+    public static <S> S awaitEnd(StoreRuntime runtime, S state, UnaryOperator<S> refresher, Predicate<S> isPaused) {
+        S current = state;
+        for (long pollCount = DURATION.dividedBy(POLL_INTERVAL); isPaused.test(current) && pollCount > 0; pollCount--) {
             Tasks.sleep(runtime, POLL_INTERVAL);
-            isPaused = isActive(
-                    runtime, metadata.read(id.pool(), createQuery(id.member()), createPoolQuery()), id.member());
+            current = refresher.apply(current);
         }
+        return current;
     }
 
     public static RangeQuery createQuery(long member) {

@@ -2,9 +2,11 @@ package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.table.VersionedCell;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A live segment in a manifest. Ranks order segments by publication, and a delta's base is never in a segment of higher
@@ -12,9 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the key of the segment's metadata cell
  * @param version the version of that cell
+ * @param listedNumbers the segment's numbers if {@code record} lists them; must not be modified
  */
-public record SegmentEntry(ByteString key, long version, SegmentRecord record) {
+public record SegmentEntry(
+        ByteString key,
+        long version,
+        SegmentRecord record,
+        @Nullable RoaringBitmap listedNumbers) {
     public static final Comparator<SegmentEntry> OLDEST_FIRST = Comparator.comparingLong(SegmentEntry::getMinRank);
+
+    public SegmentEntry(ByteString key, long version, SegmentRecord record) {
+        this(key, version, record, record.getNumbers().isEmpty() ? null : Codecs.decodeBitmap(record.getNumbers()));
+    }
 
     static SegmentEntry parse(VersionedCell cell) {
         return new SegmentEntry(cell.key(), cell.version(), PoolCell.PUSHED_SEGMENT.decode(cell));
@@ -47,8 +58,17 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) {
         return getMinRank() <= older.getMinRank() && older.getMinRank() <= getMaxRank();
     }
 
-    boolean isInRange(int number) {
-        return record.getMinNumber() <= number && number <= record.getMaxNumber();
+    /** The result is exact if the segment is dense or has {@link #listedNumbers}. */
+    boolean mayHold(int number) {
+        return record.getMinNumber() <= number
+                && number <= record.getMaxNumber()
+                && (listedNumbers == null || listedNumbers.contains(number));
+    }
+
+    boolean mayHoldAny(RoaringBitmap numbers) {
+        return listedNumbers == null
+                ? numbers.intersects(record.getMinNumber(), record.getMaxNumber() + 1L)
+                : RoaringBitmap.intersects(numbers, listedNumbers);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.packtable.store.pool;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -60,9 +61,7 @@ final class SegmentMap {
         RoaringBitmap remaining = numbers.clone();
         Map<SegmentEntry, RoaringBitmap> parts = removeDenseParts(remaining);
         List<SegmentEntry> sparse = manifest.getSparseSegments().stream()
-                .filter(entry -> (entry.record().getIsSuperseding() ? numbers : remaining)
-                        .intersects(
-                                entry.record().getMinNumber(), entry.record().getMaxNumber() + 1L))
+                .filter(entry -> entry.mayHoldAny(entry.record().getIsSuperseding() ? numbers : remaining))
                 .toList();
         // A superseded segment can have lost its header.
         boolean needsDense =
@@ -168,19 +167,19 @@ final class SegmentMap {
     /** Returns for each of {@code entries} a header that {@linkplain Segment#hasPages lists its pages}, with at most one round trip. */
     List<Segment> loadPageDirectories(List<SegmentEntry> entries) {
         Map<SegmentEntry, Segment> headers = new HashMap<>();
-        List<SegmentEntry> missing = new ArrayList<>();
+        List<HeaderKey> missing = new ArrayList<>();
         entries.stream().distinct().forEach(entry -> {
             Segment header = findHeader(entry, HeaderExtent.OUTLINE);
             if (header != null && header.hasPages()) {
                 headers.put(entry, header);
             } else {
-                missing.add(entry);
+                // The blobs that trail the header of a batch are mostly those of other clients.
+                missing.add(HeaderKey.of(entry, entry.record().getIsBatch() ? HeaderExtent.OUTLINE : HeaderExtent.ALL));
             }
         });
-        loadSegments(missing);
-        return entries.stream()
-                .map(entry -> headers.computeIfAbsent(entry, this::getSegment))
-                .toList();
+        loadHeaders(missing);
+        missing.forEach(key -> headers.put(key.entry(), getHeader(key.entry(), key.extent())));
+        return entries.stream().map(entry -> requireNonNull(headers.get(entry))).toList();
     }
 
     /** Sets the headers of {@link #loadScheduled}. A thread that misses one of them waits for that batch, instead of reading more. */
@@ -225,13 +224,14 @@ final class SegmentMap {
     SegmentEntry findSegment(int number) {
         List<SegmentEntry> dense = manifest.getDenseSegments();
         int index = findDenseIndex(number);
-        SegmentEntry denseEntry = index < dense.size() && dense.get(index).isInRange(number) ? dense.get(index) : null;
+        SegmentEntry denseEntry = index < dense.size() && dense.get(index).mayHold(number) ? dense.get(index) : null;
         for (SegmentEntry entry : manifest.getSparseSegments()) {
-            if (entry.isInRange(number)
+            if (entry.mayHold(number)
                     && (denseEntry == null || entry.record().getIsSuperseding())
-                    && getHeader(entry, HeaderExtent.OUTLINE, HeaderExtent.ALL)
-                            .getNumbers()
-                            .contains(number)) {
+                    && (entry.listedNumbers() != null
+                            || getHeader(entry, HeaderExtent.OUTLINE, HeaderExtent.ALL)
+                                    .getNumbers()
+                                    .contains(number))) {
                 return entry;
             }
         }
@@ -242,10 +242,10 @@ final class SegmentMap {
     List<SegmentEntry> listCandidates(int number) {
         List<SegmentEntry> dense = manifest.getDenseSegments();
         int index = findDenseIndex(number);
-        return index < dense.size() && dense.get(index).isInRange(number)
+        return index < dense.size() && dense.get(index).mayHold(number)
                 ? List.of(dense.get(index))
                 : manifest.getSparseSegments().stream()
-                        .filter(entry -> entry.isInRange(number))
+                        .filter(entry -> entry.mayHold(number))
                         .toList();
     }
 
@@ -269,7 +269,8 @@ final class SegmentMap {
         return entry.isDense()
                 ? RoaringBitmap.bitmapOfRange(
                         entry.record().getMinNumber(), entry.record().getMaxNumber() + 1L)
-                : getSegment(entry).getNumbers();
+                : requireNonNullElseGet(
+                        entry.listedNumbers(), () -> getSegment(entry).getNumbers());
     }
 
     private List<Segment> readHeaders(List<HeaderKey> keys) {

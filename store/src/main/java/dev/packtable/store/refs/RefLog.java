@@ -15,6 +15,7 @@ import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogPage;
 import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
@@ -29,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,8 @@ public final class RefLog {
 
     /** A listing ends with the entry that takes it past this many updates. */
     private static final int MAX_LISTED_UPDATE_COUNT = 10_000;
+
+    private static final int MAX_CONCURRENT_PAGE_COUNT = 8;
 
     private final RepositoryState state;
 
@@ -210,19 +214,24 @@ public final class RefLog {
             StoreServices services, PoolSnapshot target, List<RefLogArchive.Page> pages) {
         // Concatenated messages parse as one, with their repeated fields joined.
         ByteString content = ByteString.EMPTY;
+        int maxPageBytes = services.runtime().getThreshold(Threshold.REF_LOG_PAGE_BYTES);
+        List<Supplier<RefLogArchive.Page>> pageWrites = new ArrayList<>();
         for (Iterator<RecentCell> remaining = recentCells.iterator(); remaining.hasNext(); ) {
             RefLogRecord record = readRecord(remaining.next(), _ -> {});
             content = content.concat(
                     RefLogPage.newBuilder().addRecords(record).build().toByteString());
             if (services.runtime().exceeds(Threshold.REF_LOG_PAGE_BYTES, content.size()) || !remaining.hasNext()) {
-                StoredValue records = services.writeValue(
-                        target,
-                        mergeSmallPages(pages, content, services.runtime().getThreshold(Threshold.REF_LOG_PAGE_BYTES)));
-                pages.add(RefLogArchive.Page.newBuilder()
+                ByteString records = pageWrites.isEmpty() ? mergeSmallPages(pages, content, maxPageBytes) : content;
+                pageWrites.add(() -> RefLogArchive.Page.newBuilder()
                         .setLastSequence(record.getSequence())
-                        .setRecords(records)
+                        .setRecords(services.writeValue(target, records))
                         .build());
                 content = ByteString.EMPTY;
+            }
+            // A busy repository fills over ten pages a second, which sequential writes could not store.
+            if (pageWrites.size() == MAX_CONCURRENT_PAGE_COUNT || !remaining.hasNext()) {
+                pages.addAll(Parallel.map(services.runtime(), pageWrites, Supplier::get));
+                pageWrites.clear();
             }
         }
         return RefLogPages.createArchive(services, target, pages);

@@ -209,14 +209,16 @@ record TableRepository(
         if (pack != null) {
             maintenance.throttlePush(state.getLoader());
         }
-        if (state.isPushPaused()) {
-            PushPause.awaitEnd(services.metadata(), services.runtime(), state.getId());
-        }
+        RepositoryState resumed =
+                PushPause.awaitEnd(services.runtime(), state, names::refreshState, RepositoryState::isPushPaused);
+        // The write that paused the pushes has outdated the first state.
+        boolean isOwnSource = sourceState.getId().equals(state.getId());
+        RepositoryState current = isOwnSource ? resumed : state;
         PushOutcome outcome;
         try {
             outcome = pushes.push(
-                    state.withWitnesses(request.commands().stream().map(RefCommand::name)),
-                    sourceState,
+                    current.withWitnesses(request.commands().stream().map(RefCommand::name)),
+                    isOwnSource ? current : sourceState,
                     request,
                     pack,
                     progress);
@@ -224,7 +226,7 @@ record TableRepository(
             events.signalChange();
             throw e;
         } catch (NumbersExhaustedException e) {
-            throw renewer.onExhaustion(state, e);
+            throw renewer.onExhaustion(current, e);
         }
         return finishPush(outcome);
     }

@@ -30,10 +30,14 @@ public enum Threshold {
     SMALL_SEGMENT_OBJECT_COUNT(1024),
     /** A push with a larger pack writes a segment of its own. */
     BATCHED_PUSH_BYTES(256 << 10),
-    /** The lone pushes and batches that a process commits to one pool at once. Further pushes wait for a batch. */
+    /** The lone pushes and batches that a process commits to one pool at once. Full and overdue batches can double that. */
     POOL_WRITER_COUNT(2),
-    /** More pushes that wait in one pool start their batch at once. */
-    WAITING_PUSH_COUNT(23),
+    /** A batch has up to this many pushes. */
+    BATCH_PUSH_COUNT(256),
+    /** If more other processes push into a pool, each leaves an interval between its commits. */
+    UNPACED_PROCESS_COUNT(3),
+    /** A segment's record does not repeat a larger bitmap of its numbers. */
+    RECORD_NUMBERS_BYTES(1 << 10),
     /** Workers search a pack of more objects for zlib streams ahead of its reader. */
     SERIAL_SCAN_OBJECT_COUNT(9_999),
     /** A push of more new objects is laid out for depth-1 clones. A smaller one's deltas suit the next fetches. */

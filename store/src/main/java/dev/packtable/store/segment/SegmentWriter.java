@@ -80,6 +80,7 @@ public final class SegmentWriter {
     private boolean hasTrees;
     private int lastGroup;
     private boolean hasSeveralGroups;
+    private boolean isBatch;
 
     /**
      * {@code localityKey} and {@code hasDirectory} take effect from cluster version 4.
@@ -112,6 +113,11 @@ public final class SegmentWriter {
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
+    }
+
+    /** Declares that the segment holds several pushes. The next push to any of their branches reads its outline, and needs no blob. */
+    public void markAsBatch() {
+        isBatch = true;
     }
 
     /** Appends an object. {@code baseId} is asked only for a delta whose base is in another chunk. */
@@ -197,6 +203,16 @@ public final class SegmentWriter {
         if (writesReadHints) {
             createPrefix(parts.getFirst(), value).ifPresent(record::setTipNodes);
             createPrefix(parts.getFirst().concat(parts.get(1)), value).ifPresent(record::setOutline);
+            RoaringBitmap numbers = Codecs.decodeBitmap(finished.getNumbers());
+            if (!numbers.isEmpty()
+                    && !numbers.contains(numbers.first(), numbers.last() + 1L)
+                    && !chunks.getRuntime()
+                            .exceeds(
+                                    Threshold.RECORD_NUMBERS_BYTES,
+                                    finished.getNumbers().size())) {
+                record.setNumbers(finished.getNumbers());
+            }
+            record.setIsBatch(isBatch);
         }
         return record;
     }
@@ -242,9 +258,12 @@ public final class SegmentWriter {
         }
         byte[] data = dataChunk.build();
         byte[] index = localIndex.toByteArray();
+        ChunkPointer dataPointer = storeData(data);
+        boolean mayEmbedIndex =
+                directory == null && (!isBatch || dataPointer.getId().isEmpty());
         DataChunkRecord.Builder record = DataChunkRecord.newBuilder()
-                .setData(storeData(data))
-                .setIndex(directory == null ? storeChunk(index, indexSequence) : writeChunk(index, indexSequence))
+                .setData(dataPointer)
+                .setIndex(mayEmbedIndex ? storeChunk(index, indexSequence) : writeChunk(index, indexSequence))
                 .addAllContinuations(continuations)
                 .setObjectFormat(Codecs.encodeFormat(format))
                 .setHasTipTreeObjects(hasTipTreeObjects)

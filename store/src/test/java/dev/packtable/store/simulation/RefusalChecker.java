@@ -8,6 +8,7 @@ import java.util.function.Function;
 /** Decides whether the cause that an {@link UnavailableException} names has occurred. A front end reports one as a 503. */
 record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration gracePeriod, StepChecker steps) {
     private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_BACKLOG_AGE = Duration.ofSeconds(1);
 
     boolean isJustified(Operation operation, Throwable refusal) {
         String message = String.valueOf(refusal.getMessage());
@@ -44,6 +45,10 @@ record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration graceP
         }
         if (message.startsWith("the pool has used its object numbers")) {
             return steps.hasFewNumbers();
+        }
+        if (message.startsWith("the pool is overloaded")) {
+            // Without an injected delay, no batch waits for a whole second.
+            return faults.hasDelayedSince(operation.getStartNanos() - MAX_BACKLOG_AGE.toNanos());
         }
         if (message.startsWith("the detach lost its lease")) {
             return hasLostCopy(operation);
