@@ -67,6 +67,7 @@ final class RaftReplica implements Transport {
     private final FirstElection firstElection;
     private final ReplicaReads reads;
     private final LeaderProbe leaderProbe;
+    private final AppendResender appendResender;
     private final LeaderFlush leaderFlush = new LeaderFlush(this);
     private final RaftNode node;
     /** The index of the first entry of the last term in which this replica was leader. */
@@ -108,6 +109,7 @@ final class RaftReplica implements Transport {
         firstElection = new FirstElection(this, timing);
         reads = new ReplicaReads(this, runner, stateMachine, context);
         leaderProbe = new LeaderProbe(this, timing, context);
+        appendResender = new AppendResender(this, scheduler, () -> uncommittedBytes);
         node = RaftNode.newBuilder()
                 .setGroupId(groupId)
                 .setRestoredState(stored.toRaftState())
@@ -341,6 +343,7 @@ final class RaftReplica implements Transport {
         pendingWriteCount++;
         CompletableFuture<Ordered<CompletableFuture<WriteOutcome>>> replicated =
                 node.replicate(new LogCommand(command));
+        appendResender.watchCommit(replicated);
         return replicated
                 .whenComplete((_, _) -> finishWrite(command.size()))
                 .exceptionally(failure -> {

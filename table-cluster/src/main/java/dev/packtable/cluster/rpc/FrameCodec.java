@@ -1,6 +1,5 @@
 package dev.packtable.cluster.rpc;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.packtable.cluster.proto.FrameHeader;
 import io.netty.buffer.ByteBuf;
@@ -11,7 +10,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,20 +91,17 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private static ByteBuf encodeHeader(Channel channel, FrameHeader header) {
-        int size = header.getSerializedSize();
-        ByteBuf buffer = channel.alloc().directBuffer(CHECKED_PREFIX_BYTES + size);
-        buffer.writeInt(CHECKED_PREFIX_BYTES - Integer.BYTES + size).writeByte(CHECKSUMS_TAG);
-        buffer.writeInt(computeChecksum(buffer.nioBuffer())).writeInt(0);
-        try {
-            CodedOutputStream output = CodedOutputStream.newInstance(buffer.nioBuffer(CHECKED_PREFIX_BYTES, size));
-            header.writeTo(output);
-            output.flush();
-            buffer.writerIndex(CHECKED_PREFIX_BYTES + size);
-            return buffer.setInt(HEADER_CHECKSUM_OFFSET, computeChecksum(buffer.nioBuffer(CHECKED_PREFIX_BYTES, size)));
-        } catch (IOException e) {
-            buffer.release();
-            throw new UncheckedIOException(e);
-        }
+        // Protocol Buffers writes to an array several times faster than to direct memory.
+        byte[] fields = header.toByteArray();
+        ByteBuffer prefix = ByteBuffer.allocate(CHECKED_PREFIX_BYTES)
+                .putInt(CHECKED_PREFIX_BYTES - Integer.BYTES + fields.length)
+                .put((byte) CHECKSUMS_TAG);
+        prefix.putInt(computeChecksum(prefix.slice(0, SIZE_CHECKSUM_OFFSET)))
+                .putInt(computeChecksum(ByteBuffer.wrap(fields)));
+        return channel.alloc()
+                .directBuffer(CHECKED_PREFIX_BYTES + fields.length)
+                .writeBytes(prefix.array())
+                .writeBytes(fields);
     }
 
     @Override

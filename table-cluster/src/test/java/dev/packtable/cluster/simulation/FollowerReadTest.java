@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
-import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,11 +82,28 @@ class FollowerReadTest {
 
     @Test
     void followerThatLacksAWriteDoesNotAnswer() {
-        isDropped = (targetId, request) ->
-                targetId.equals(follower.id) && request.getRaft().getKind() == RaftEnvelope.Kind.APPEND;
+        isDropped = (targetId, request) -> targetId.equals(follower.id) && request.hasRaft();
         cluster.client.putValue("new");
         assertThat(reader.getValue()).isEqualTo("new");
         assertThat(readTargetIds).hasSize(2).startsWith(follower.id);
+    }
+
+    @Test
+    void readDoesNotUseAnIndexThatWasRequestedBeforeItArrived() {
+        cluster.getNodesExcept(follower).forEach(node -> cluster.network.cutBothWays(reader.id, node.id));
+        cluster.network.linkDelayNanos =
+                (sourceId, targetId) -> sourceId.equals(leader.id) && targetId.equals(follower.id) ? 30_000_000 : 0;
+        // The follower learns this round trip, and then repeats no request.
+        for (int count = 0; count < 30; count++) {
+            reader.getValue();
+        }
+        CompletableFuture<String> earlier = reader.startGet();
+        simulation.runFor(Duration.ofMillis(2));
+        cluster.client.putValue("new");
+        CompletableFuture<String> later = reader.startGet();
+        assertThat(earlier).isNotDone();
+        assertThat(reader.await(earlier)).isEqualTo("old");
+        assertThat(reader.await(later)).isEqualTo("new");
     }
 
     @Test

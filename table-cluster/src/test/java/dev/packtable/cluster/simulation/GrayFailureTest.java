@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -142,20 +143,23 @@ class GrayFailureTest {
     }
 
     /** TCP delivers a lost packet after its minimum retransmission timeout of 200 ms. */
-    @Test
-    void readsDoNotWaitForRetransmissionsToOneZone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsDoNotWaitForRetransmissionsToOneZone(boolean isClientInZone) {
         startCluster(6);
-        List<String> lossyIds = cluster.nodes.stream()
-                .filter(node -> node.record.getZone().equals(leader.record.getZone()))
-                .map(node -> node.id)
+        List<String> lossyIds = Stream.concat(
+                        cluster.nodes.stream()
+                                .filter(node -> node.record.getZone().equals(leader.record.getZone()))
+                                .map(node -> node.id),
+                        isClientInZone ? Stream.of(FRONTEND_ID) : Stream.empty())
                 .toList();
         cluster.network.linkDelayNanos = (sourceId, targetId) ->
                 lossyIds.contains(sourceId) != lossyIds.contains(targetId) && cluster.simulation.random.nextInt(50) == 0
                         ? 200_000_000
                         : 0;
         Map<String, Duration> p99ByKind = probe.measureP99(MEASURED_TIME);
-        // A write also waits while the appends to both followers are lost.
-        assertThat(p99ByKind.remove("metadata write")).isLessThan(Duration.ofMillis(250));
+        // A write that is lost on its way to the leader is sent again after 25 ms.
+        assertThat(p99ByKind.remove("metadata write")).isLessThan(Duration.ofMillis(50));
         assertThat(p99ByKind.values()).allMatch(p99 -> p99.toMillis() < 20);
     }
 
