@@ -75,7 +75,7 @@ final class DeltaBaseSelector {
         return difference != null && difference.removed().contains(number);
     }
 
-    /** Compares the pack's trees with the client's, if one of {@code targets} is large enough and has no other base there. */
+    /** Compares the pack's trees with the client's, if one of {@code targets} is large enough and has no other base. */
     void findReplacedObjects(List<ObjectInfo> targets) {
         ClientBases clientBases = plan.getClientBases();
         if (difference == null
@@ -83,7 +83,8 @@ final class DeltaBaseSelector {
                 && targets.stream()
                         .anyMatch(target -> (target.type() == OBJ_TREE || target.type() == OBJ_BLOB)
                                 && plan.qualifiesForNewDelta(target.size())
-                                && !hasClientHint(target))) {
+                                && !hasClientHint(target)
+                                && !hasHintInPack(target))) {
             difference = clientBases.compareTrees(loader);
         }
     }
@@ -149,9 +150,10 @@ final class DeltaBaseSelector {
                 .toArray());
     }
 
-    /** Returns the client's object at the path of {@code target}, or {@code NO_BASE}. */
+    /** Returns an earlier version of {@code target} that may be its base, or {@code NO_BASE}. */
     private int findPreviousVersion(ObjectInfo target) {
-        if (hasClientHint(target)) {
+        if (hasClientHint(target)
+                || (hasHintInPack(target) && output.getOffset(target.baseHint()) != PackOffsets.UNKNOWN)) {
             return target.baseHint();
         }
         int number = difference == null ? NO_BASE : difference.removedByAdded().getOrDefault(target.number(), NO_BASE);
@@ -160,6 +162,16 @@ final class DeltaBaseSelector {
 
     private boolean hasClientHint(ObjectInfo target) {
         return target.baseHint() != NO_BASE && plan.getClientBases().contains(target.baseHint());
+    }
+
+    /**
+     * Returns whether {@code target} starts a stored chain in place of a delta against another object of a plain fetch. That object is
+     * written, or else it depends on an earlier target. Either is a base that all requests share, unlike the client's version.
+     */
+    private boolean hasHintInPack(ObjectInfo target) {
+        return plan.getShape() == PackPlan.Shape.HISTORY
+                && target.baseHint() != NO_BASE
+                && plan.isSelected(target.baseHint());
     }
 
     private void addWholeEntries() {

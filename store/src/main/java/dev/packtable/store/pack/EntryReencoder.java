@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -92,6 +93,10 @@ final class EntryReencoder {
                     numbers.subList(start, end).intStream().mapToObj(infos::get).toList();
             selector.findReplacedObjects(group);
             List<ObjectInfo> targets = copyDeltasOfReplacedObjects(group, omittedBases.subList(start, end), selector);
+            if (plan.getShape() == PackPlan.Shape.HISTORY && plan.isThin()) {
+                // An older version, which usually has a lower number, then becomes the base of a newer one.
+                targets.sort(Comparator.comparingInt(ObjectInfo::number));
+            }
             encoder.loadForSketches(targets);
             selector.indexBases(targets);
             for (List<ObjectInfo> batch : encoder.splitByBytes(targets, ObjectInfo::size)) {

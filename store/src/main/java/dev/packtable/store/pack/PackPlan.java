@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
@@ -142,7 +143,10 @@ final class PackPlan {
     PackOffsets createOffsets() {
         return new PackOffsets(
                 selected,
-                shape != Shape.HISTORY && hasSeveralVersions()
+                (shape != Shape.HISTORY && hasSeveralVersions())
+                                || (isThin()
+                                        && !services.runtime()
+                                                .exceeds(Threshold.UNFILTERED_THIN_OFFSET_COUNT, getObjectCount()))
                         ? selected
                         : new CrossChunkBases(services.runtime(), services.chunks(), loader)
                                 .findAmong(selected, selections.keySet()));

@@ -48,6 +48,8 @@ public enum Threshold {
     UNSHARED_TRAILER_PACK_BYTES(8 << 20),
     /** A response of more objects keeps the offsets of only its delta bases, which costs an intersection of bitmaps. */
     UNFILTERED_OFFSET_COUNT(1000),
+    /** The same for a thin pack, in which any entry with an offset can be the base of a new delta. */
+    UNFILTERED_THIN_OFFSET_COUNT(32_768),
     /** A response re-encodes objects in batches of up to about this size. */
     REENCODED_BATCH_BYTES(4 << 20),
     /** A response searches up to this many of the latest bases for each new delta. */

@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
@@ -10,6 +11,7 @@ import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.StoreFixture;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +53,28 @@ class ThinPackTest {
             assertThat(fetchExactPack(want, have)).hasSizeLessThan(MIN_WHOLE_FILE_BYTES);
             have = want;
         }
+    }
+
+    /** The store cuts a chain after 50 deltas, and keeps the next version whole. */
+    @Test
+    void fetchesAcrossCutChainsShareTheirNewDeltas() throws IOException {
+        List<ObjectId> commits = new ArrayList<>(List.of(fixture.history.createCommit(Map.of("file", createFile(0)))));
+        fixture.push(UPSTREAM, MAIN, commits.getLast());
+        for (int edit = 0; edit < 160; edit++) {
+            commits.add(fixture.history.createCommit(Map.of("file", createFile(0) + edit), commits.getLast()));
+            fixture.push(UPSTREAM, MAIN, commits.getLast());
+        }
+        Counter newDeltas = fixture.metrics.counter("packtable.reencoded.deltas");
+        double initialCount = newDeltas.count();
+
+        for (ObjectId have : commits.subList(0, 10)) {
+            assertThat(fixture.history
+                            .parsePack(fetchExactPack(commits.getLast(), have), List.of(have))
+                            .values())
+                    .noneMatch(header -> header.typeCode() == OBJ_BLOB);
+        }
+
+        assertThat(newDeltas.count() - initialCount).isEqualTo(3);
     }
 
     @Test
