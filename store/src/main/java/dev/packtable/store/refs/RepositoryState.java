@@ -366,12 +366,10 @@ public final class RepositoryState {
                 return found;
             }
         }
-        if (isBusy()) {
-            getRefs().find(getSettings().getHeadTarget()).ifPresent(visitor);
-            // A scan encodes the overlay, which would cost more than the lookups that it saves.
-            if (missingIds.isEmpty() || scannedRefCount < getOverlaySize()) {
-                return found;
-            }
+        getRefs().find(getSettings().getHeadTarget()).ifPresent(visitor);
+        // A scan encodes the overlay, which in a busy repository would cost more than the lookups that it saves.
+        if (missingIds.isEmpty() || (isBusy() && scannedRefCount < getOverlaySize())) {
+            return found;
         }
         Stream.concat(
                         getRefs().list(R_HEADS, ""),
