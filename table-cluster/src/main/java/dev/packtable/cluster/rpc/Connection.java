@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -61,7 +62,7 @@ final class Connection {
     private final Map<Long, SentCall> sentCalls = new HashMap<>();
     private @Nullable Channel channel;
     private boolean connecting;
-    private boolean timeoutCheckScheduled;
+    private @Nullable Future<?> timeoutCheck;
     private long unsentBytes;
     private long lastCallId;
     private int checksWithoutResponse;
@@ -216,10 +217,21 @@ final class Connection {
 
     /** One periodic check costs less than a timer for each call, and an idle connection has none. */
     private void scheduleTimeoutCheck() {
-        if (!timeoutCheckScheduled && !(sentCalls.isEmpty() && unsentCalls.isEmpty())) {
-            timeoutCheckScheduled = true;
-            loop.schedule(this::checkTimeouts, TIMEOUT_CHECK_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        if (timeoutCheck == null && hasCalls()) {
+            timeoutCheck = loop.schedule(this::checkTimeouts, TIMEOUT_CHECK_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** On a connection with few calls, the check would otherwise wake the event loop once more for each. */
+    private void cancelTimeoutCheckIfIdle() {
+        if (timeoutCheck != null && !hasCalls()) {
+            timeoutCheck.cancel(false);
+            timeoutCheck = null;
+        }
+    }
+
+    private boolean hasCalls() {
+        return !sentCalls.isEmpty() || !unsentCalls.isEmpty();
     }
 
     private void checkTimeouts() {
@@ -235,7 +247,7 @@ final class Connection {
             handleMissingResponse(channel);
         }
         failSentCalls(call -> now - call.deadlineNanos() >= 0, "timed out");
-        timeoutCheckScheduled = false;
+        timeoutCheck = null;
         scheduleTimeoutCheck();
     }
 
@@ -263,6 +275,7 @@ final class Connection {
             if (call != null) {
                 call.reply().complete(new Reply(frame.header().getResponse(), frame.attachments()));
             }
+            cancelTimeoutCheckIfIdle();
         }
 
         @Override
