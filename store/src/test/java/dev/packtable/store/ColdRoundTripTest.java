@@ -187,17 +187,39 @@ class ColdRoundTripTest {
 
     @Test
     void depthOneCloneIsPlannedWithoutIndexLookups() throws IOException {
+        assertRoundTripCount(4, this::planDepthOneClone);
+    }
+
+    @Test
+    void depthOneCloneLooksUpTheRestoredFilesOfAllLevelsAtOnce() throws IOException {
+        List<String> oldContents = IntStream.range(100, 600)
+                .mapToObj(i -> files.put(getPath(i), ""))
+                .toList();
+        fixture.push(UPSTREAM, MAIN, createEdit());
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        files.put("restored", oldContents.get(249));
+        files.put("module0/src/restored", oldContents.get(250));
+        fixture.push(UPSTREAM, MAIN, createEdit());
+
         assertRoundTripCount(
                 5,
-                repository -> repository.planPack(new FetchRequest(
-                        List.of(commits.getLast()),
-                        List.of(),
-                        List.of(),
-                        new Deepen.ByDepth(1, false),
-                        ObjectFilter.NONE,
-                        true,
-                        true,
-                        true)));
+                repository -> assertThat(planDepthOneClone(repository).getObjectCount())
+                        .isEqualTo(1
+                                + fixture.history
+                                        .listReachable(List.of(fixture.history.getTree(commits.getLast())))
+                                        .size()));
+    }
+
+    private PackResponse planDepthOneClone(Repository repository) {
+        return repository.planPack(new FetchRequest(
+                List.of(commits.getLast()),
+                List.of(),
+                List.of(),
+                new Deepen.ByDepth(1, false),
+                ObjectFilter.NONE,
+                true,
+                true,
+                true));
     }
 
     @Test

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -35,7 +34,6 @@ final class TreeComparison {
     private final RoaringBitmap added = new RoaringBitmap();
     private final RoaringBitmap removed = new RoaringBitmap();
     private final Int2IntMap removedByAdded = new Int2IntOpenHashMap();
-    private List<TreePair> nextLevel = new ArrayList<>();
 
     /** {@code resolver} returns the live objects among some IDs, and is also given the trees that list them. */
     TreeComparison(
@@ -45,21 +43,19 @@ final class TreeComparison {
     }
 
     TreeDifference compareTrees(List<TreePair> roots, int levelCount) {
+        List<TreePair> changedRoots = new ArrayList<>();
         roots.stream()
                 .filter(pair -> pair.tree() != pair.counterpart())
-                .forEach(pair -> addChange(pair.tree(), pair.counterpart(), /* isTree= */ true));
-        if (levelCount > 1 && !nextLevel.isEmpty()) {
+                .forEach(pair -> addChange(pair.tree(), pair.counterpart(), /* isTree= */ true, changedRoots));
+        if (levelCount > 1 && !changedRoots.isEmpty()) {
             loader.loadTipIndex();
         }
-        for (int depth = 1; depth < levelCount && !nextLevel.isEmpty(); depth++) {
-            List<TreePair> level = nextLevel;
-            nextLevel = new ArrayList<>();
-            level.stream().gather(Gatherers.windowFixed(PAIR_BATCH_SIZE)).forEach(this::compareBatch);
-        }
+        TreeLevels.visitLevels(
+                changedRoots, levelCount - 1, PAIR_BATCH_SIZE, (pairs, _, nextLevel) -> compareBatch(pairs, nextLevel));
         return new TreeDifference(added, removed, removedByAdded);
     }
 
-    private void compareBatch(List<TreePair> pairs) {
+    private void compareBatch(List<TreePair> pairs, List<TreePair> nextLevel) {
         List<Integer> trees = pairs.stream()
                 .flatMap(pair -> Stream.of(pair.tree(), pair.counterpart()))
                 .filter(tree -> tree != ABSENT)
@@ -75,12 +71,16 @@ final class TreeComparison {
                         .toList(),
                 trees);
         for (Change change : changes) {
-            addChange(getNumber(change.addedId(), objects), getNumber(change.removedId(), objects), change.isTree());
+            addChange(
+                    getNumber(change.addedId(), objects),
+                    getNumber(change.removedId(), objects),
+                    change.isTree(),
+                    nextLevel);
         }
     }
 
     /** One comparison of a tree is enough, since its counterpart reaches whatever that comparison leaves out. */
-    private void addChange(int addedNumber, int removedNumber, boolean isTree) {
+    private void addChange(int addedNumber, int removedNumber, boolean isTree, List<TreePair> nextLevel) {
         boolean isFirstAddition = addedNumber != ABSENT && added.checkedAdd(addedNumber);
         boolean isFirstRemoval = removedNumber != ABSENT && removed.checkedAdd(removedNumber);
         if (isFirstAddition && removedNumber != ABSENT && removedByAdded.size() < MAX_REPLACEMENT_COUNT) {

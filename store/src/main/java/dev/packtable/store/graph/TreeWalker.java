@@ -29,13 +29,16 @@ import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Walks stored trees level by level, on object numbers. Thread-safe. A level costs one batch of trees, and one index lookup
+ * Walks stored trees level by level, on object numbers. Thread-safe. A level costs one batch of trees, and at most one index lookup
  * for the children whose numbers no local index gives. Each tree's children are cached as numbers, so the walk of a new commit
  * reads only the trees that changed.
  */
 public final class TreeWalker {
     private static final int TREE_BATCH_SIZE = 256;
     private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** Up to this many blobs of a batch, such as restored files, wait for one index lookup after the last level. */
+    private static final int MAX_DEFERRED_BLOB_COUNT = 32;
 
     private final ObjectLoader loader;
 
@@ -72,7 +75,12 @@ public final class TreeWalker {
      */
     public RoaringBitmap walk(
             RoaringBitmap rootTrees, Function<List<ObjectId>, Map<ObjectId, NumberedObject>> resolver) {
-        return walkLevels(rootTrees, Integer.MAX_VALUE, Integer.MAX_VALUE, trees -> resolveChildren(trees, resolver));
+        return walkLevels(
+                rootTrees,
+                Integer.MAX_VALUE,
+                Integer.MAX_VALUE,
+                trees -> resolveChildren(
+                        trees, entries -> resolver.apply(listIds(entries)), /* mayDeferBlobs= */ false));
     }
 
     /** Compares the first {@code levelCount} levels of each pair. The cost follows the difference, not the size of the trees. */
@@ -81,7 +89,7 @@ public final class TreeWalker {
                 new DifferenceKey(loader.getPoolId(), pairs, levelCount),
                 () -> new TreeComparison(loader, (ids, trees) -> {
                             checkLiveInSuccessor(trees);
-                            return findNumbers(ids, trees);
+                            return completeNumbers(ids, loader.findNumbersNear(ids, toBitmap(trees), loader::isLive));
                         })
                         .compareTrees(pairs, levelCount));
     }
@@ -106,36 +114,43 @@ public final class TreeWalker {
                     ids.add(entry.id());
                 }
             }
-            return List.of(
-                    Children.of(List.copyOf(loader.findNumbers(ids, isValid).values())));
+            return List.of(Children.of(loader.findNumbers(ids, isValid).values(), List.of()));
         });
     }
 
     /** {@code childReader} returns the children to visit, for up to {@code batchSize} trees of one level. */
-    private static RoaringBitmap walkLevels(
+    private RoaringBitmap walkLevels(
             RoaringBitmap rootTrees,
             int levelCount,
             int batchSize,
             Function<List<Integer>, List<Children>> childReader) {
         RoaringBitmap visitedTrees = rootTrees.clone();
         RoaringBitmap blobs = new RoaringBitmap();
-        IntList level = IntList.of(rootTrees.toArray());
-        for (int depth = 1; depth < levelCount && !level.isEmpty(); depth++) {
-            IntList nextLevel = new IntArrayList();
-            for (int start = 0, end; start < level.size(); start = end) {
-                end = start + Math.min(level.size() - start, batchSize);
-                IntArrayList batchBlobs = new IntArrayList();
-                for (Children children : childReader.apply(level.subList(start, end))) {
-                    batchBlobs.addElements(batchBlobs.size(), children.blobs());
-                    for (int tree : children.trees()) {
-                        if (visitedTrees.checkedAdd(tree)) {
-                            nextLevel.add(tree);
+        List<Integer> incompleteTrees = new ArrayList<>();
+        List<ObjectId> deferredIds = new ArrayList<>();
+        TreeLevels.<Integer>visitLevels(
+                IntList.of(rootTrees.toArray()), levelCount - 1, batchSize, (trees, _, nextLevel) -> {
+                    IntArrayList batchBlobs = new IntArrayList();
+                    List<Children> batch = childReader.apply(trees);
+                    for (int i = 0; i < batch.size(); i++) {
+                        Children children = batch.get(i);
+                        batchBlobs.addElements(batchBlobs.size(), children.blobs());
+                        for (int tree : children.trees()) {
+                            if (visitedTrees.checkedAdd(tree)) {
+                                nextLevel.add(tree);
+                            }
+                        }
+                        if (!children.deferredBlobIds().isEmpty()) {
+                            incompleteTrees.add(trees.get(i));
+                            deferredIds.addAll(children.deferredBlobIds());
                         }
                     }
-                }
-                blobs.or(RoaringBitmap.bitmapOfUnordered(batchBlobs.toIntArray()));
-            }
-            level = nextLevel;
+                    blobs.or(RoaringBitmap.bitmapOfUnordered(batchBlobs.toIntArray()));
+                });
+        if (!deferredIds.isEmpty()) {
+            checkLiveInSuccessor(incompleteTrees);
+            Map<ObjectId, NumberedObject> objects = loader.findNumbers(deferredIds, loader::isLive);
+            deferredIds.forEach(id -> blobs.add(getOrThrow(objects, id).number()));
         }
         return RoaringBitmap.or(visitedTrees, blobs);
     }
@@ -151,7 +166,8 @@ public final class TreeWalker {
             batchBytes += infos.get(trees.get(i).intValue()).size();
             if (batchBytes >= MAX_BATCH_BYTES || i == trees.size() - 1) {
                 List<Integer> batch = trees.subList(children.size(), i + 1);
-                children.addAll(resolveChildren(batch, ids -> findNumbers(ids, batch)));
+                children.addAll(
+                        resolveChildren(batch, entries -> findMostNumbers(entries, batch), /* mayDeferBlobs= */ true));
                 batchBytes = 0;
             }
         }
@@ -166,38 +182,66 @@ public final class TreeWalker {
     }
 
     private List<Children> resolveChildren(
-            List<Integer> trees, Function<List<ObjectId>, Map<ObjectId, NumberedObject>> resolver) {
-        List<List<ObjectId>> childIds = new ArrayList<>();
-        loader.forEachObject(trees, tree -> childIds.add(readChildIds(tree)));
+            List<Integer> trees,
+            Function<List<TreeEntry>, Map<ObjectId, NumberedObject>> resolver,
+            boolean mayDeferBlobs) {
+        List<List<TreeEntry>> entriesByTree = new ArrayList<>();
+        loader.forEachObject(trees, tree -> entriesByTree.add(readEntries(tree)));
         Map<ObjectId, NumberedObject> objects =
-                resolver.apply(childIds.stream().flatMap(List::stream).toList());
-        return childIds.stream()
-                .map(ids -> Children.of(ids.stream()
-                        .map(id -> {
-                            NumberedObject child = objects.get(id);
-                            if (child == null) {
-                                throw loader.createIndexMissError(id);
-                            }
-                            return child;
-                        })
-                        .toList()))
-                .toList();
+                resolver.apply(entriesByTree.stream().flatMap(List::stream).toList());
+        List<Children> children = new ArrayList<>();
+        for (List<TreeEntry> entries : entriesByTree) {
+            List<NumberedObject> resolved = new ArrayList<>(entries.size());
+            List<ObjectId> deferredIds = new ArrayList<>();
+            for (TreeEntry entry : entries) {
+                if (mayDeferBlobs && !entry.isTree() && !objects.containsKey(entry.id())) {
+                    deferredIds.add(entry.id());
+                } else {
+                    resolved.add(getOrThrow(objects, entry.id()));
+                }
+            }
+            children.add(Children.of(resolved, deferredIds));
+        }
+        return children;
     }
 
-    /** Returns the live objects among {@code ids}, which are likely to be stored near {@code neighbors}. */
-    private Map<ObjectId, NumberedObject> findNumbers(Collection<ObjectId> ids, List<Integer> neighbors) {
-        loader.cacheNumbersNear(ids, toBitmap(neighbors), loader::isLive);
-        return loader.findNumbers(ids, loader::isLive);
+    private NumberedObject getOrThrow(Map<ObjectId, NumberedObject> objects, ObjectId id) {
+        NumberedObject object = objects.get(id);
+        if (object == null) {
+            throw loader.createIndexMissError(id);
+        }
+        return object;
     }
 
-    private List<ObjectId> readChildIds(int treeNumber) {
-        List<ObjectId> ids = new ArrayList<>();
+    /** Returns the live objects among the {@code entries} of {@code trees}, or all but a few blobs if that saves an index lookup. */
+    private Map<ObjectId, NumberedObject> findMostNumbers(List<TreeEntry> entries, List<Integer> trees) {
+        Map<ObjectId, NumberedObject> found = loader.findNumbersNear(listIds(entries), toBitmap(trees), loader::isLive);
+        List<TreeEntry> missing =
+                entries.stream().filter(entry -> !found.containsKey(entry.id())).toList();
+        return missing.size() > MAX_DEFERRED_BLOB_COUNT || missing.stream().anyMatch(TreeEntry::isTree)
+                ? completeNumbers(listIds(missing), found)
+                : found;
+    }
+
+    /** Adds the other live objects among {@code ids} to {@code found}, and returns that. */
+    private Map<ObjectId, NumberedObject> completeNumbers(List<ObjectId> ids, Map<ObjectId, NumberedObject> found) {
+        found.putAll(loader.findNumbers(
+                ids.stream().filter(id -> !found.containsKey(id)).toList(), loader::isLive));
+        return found;
+    }
+
+    private static List<ObjectId> listIds(List<TreeEntry> entries) {
+        return entries.stream().map(TreeEntry::id).toList();
+    }
+
+    private List<TreeEntry> readEntries(int treeNumber) {
+        List<TreeEntry> entries = new ArrayList<>();
         for (TreeCursor cursor = readTree(treeNumber); cursor.hasEntry(); cursor.advance()) {
             if (!cursor.isGitlink()) {
-                ids.add(cursor.getId());
+                entries.add(cursor.getEntry());
             }
         }
-        return ids;
+        return entries;
     }
 
     private TreeCursor readTree(int number) {
@@ -209,19 +253,21 @@ public final class TreeWalker {
                 numbers.stream().mapToInt(Integer::intValue).toArray());
     }
 
-    private record Children(int[] trees, int[] blobs) {
-        static Children of(List<NumberedObject> objects) {
+    private record Children(int[] trees, int[] blobs, List<ObjectId> deferredBlobIds) {
+        static Children of(Collection<NumberedObject> objects, List<ObjectId> deferredBlobIds) {
             IntList trees = new IntArrayList();
             IntList blobs = new IntArrayList();
             objects.forEach(object -> (object.type() == OBJ_TREE ? trees : blobs).add(object.number()));
-            return new Children(trees.toIntArray(), blobs.toIntArray());
+            return new Children(trees.toIntArray(), blobs.toIntArray(), List.copyOf(deferredBlobIds));
         }
     }
 
     private record ChildrenKey(PoolId pool, int treeNumber) implements SharedCache.Key<Children> {
         @Override
         public int getSizeBytes(Children value) {
-            return 48 + Integer.BYTES * (value.trees().length + value.blobs().length);
+            return 48
+                    + Integer.BYTES * (value.trees().length + value.blobs().length)
+                    + 64 * value.deferredBlobIds().size();
         }
     }
 

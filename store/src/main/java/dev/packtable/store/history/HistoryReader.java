@@ -89,7 +89,7 @@ final class HistoryReader {
     int resolveNumber(ObjectId id, int neighbor) {
         if (neighbor != NO_NUMBER) {
             loader.runRelocating(current ->
-                    current.cacheNumbersNear(List.of(id), RoaringBitmap.bitmapOf(neighbor), this::isReachable));
+                    current.findNumbersNear(List.of(id), RoaringBitmap.bitmapOf(neighbor), this::isReachable));
         }
         if (!loader.isNumberCached(id)) {
             window.recordLookup();

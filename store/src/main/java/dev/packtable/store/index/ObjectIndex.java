@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Batched and cached access to the object-index table. Thread-safe. Absence is never cached. */
@@ -82,7 +83,7 @@ public final class ObjectIndex {
         Map<ObjectId, NumberedObject> found = new ConcurrentHashMap<>();
         Set<ObjectId> uncached = new HashSet<>();
         for (ObjectId id : ids) {
-            NumberedObject cached = cache.getIfPresent(new Key(pool, id));
+            NumberedObject cached = findCached(pool, id);
             if (cached != null && isValid.test(cached.number())) {
                 found.put(id, cached);
             } else {
@@ -166,6 +167,11 @@ public final class ObjectIndex {
     /** Rewrites the missing copies of cells. */
     public RepairReport repair(List<CellKey> keys) {
         return table.repair(keys);
+    }
+
+    /** Returns the cached number of {@code id}, which need not be valid. */
+    public @Nullable NumberedObject findCached(PoolId pool, ObjectId id) {
+        return cache.getIfPresent(new Key(pool, id));
     }
 
     public boolean isCached(PoolId pool, ObjectId id) {

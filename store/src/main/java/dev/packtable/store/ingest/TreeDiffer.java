@@ -12,18 +12,17 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.TreeChanges;
 import dev.packtable.store.fsck.Defect;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import dev.packtable.store.graph.TreeLevels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
 final class TreeDiffer {
@@ -63,27 +62,10 @@ final class TreeDiffer {
 
     /** Returns handles, that of {@code tree} included. {@code parentTreeKeys} are content keys. */
     int[] findIntroduced(int tree, IntList parentTreeKeys) {
-        IntSet introduced = new IntOpenHashSet();
-        introduced.add(tree);
-        // A recursion would keep the trees of all levels in memory at once. A tree is visited at each level that it
-        // occurs on, since its deepest path decides whether git can read it.
-        Int2ObjectMap<Subtree> level = new Int2ObjectLinkedOpenHashMap<>(EXPECTED_LEVEL_SIZE);
-        diffTree(tree, parentTreeKeys, List.of(), introduced, level);
-        for (int depth = 1; !level.isEmpty(); depth++) {
-            if (depth > Limits.MAX_TREE_DEPTH) {
-                throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
-            }
-            loadParentTrees(level.values());
-            Int2ObjectMap<Subtree> nextLevel = new Int2ObjectLinkedOpenHashMap<>(EXPECTED_LEVEL_SIZE);
-            for (Subtree subtree : level.values()) {
-                IntList keys = new IntArrayList(subtree.parentHandles());
-                keys.replaceAll(references::findContentKey);
-                diffTree(subtree.handle(), keys, subtree.reconstructedParents(), introduced, nextLevel);
-                reserveMemory(introduced.size(), level.size() + nextLevel.size());
-            }
-            level = nextLevel;
-        }
-        return introduced.toIntArray();
+        CommitVisitor visitor = new CommitVisitor();
+        visitor.introduced.add(tree);
+        TreeLevels.visitChanges(List.of(new Subtree(tree, parentTreeKeys, List.of())), visitor);
+        return visitor.introduced.toIntArray();
     }
 
     private void reserveMemory(long introducedCount, long subtreeCount) {
@@ -94,42 +76,15 @@ final class TreeDiffer {
         }
     }
 
-    private void loadParentTrees(Collection<Subtree> level) {
+    /** Loads the parents of {@code level}, and replaces their handles by content keys. */
+    private void loadParentTrees(List<Subtree> level) {
         IntList handles = new IntArrayList();
-        level.forEach(subtree -> handles.addAll(subtree.parentHandles()));
+        level.forEach(subtree -> handles.addAll(subtree.parents()));
         handles.removeIf(handle -> handle >= 0);
         if (!handles.isEmpty()) {
             references.loadTrees(handles);
         }
-    }
-
-    private void diffTree(
-            int tree,
-            IntList parentTreeKeys,
-            List<byte[]> reconstructedParents,
-            IntSet introduced,
-            Int2ObjectMap<Subtree> subtrees) {
-        int key = references.findContentKey(tree);
-        if (key == DeltaSource.NO_BASE || parentTreeKeys.contains(key)) {
-            return;
-        }
-        List<byte[]> parents = readParentTrees(parentTreeKeys);
-        parents.addAll(reconstructedParents);
-        for (TreeChanges changes = new TreeChanges(readTree(key), parents, references.getObjectFormat());
-                changes.advance(); ) {
-            TreeCursor cursor = changes.getEntry();
-            for (Defect defect : reservedEntries.findDefects(cursor)) {
-                defects.forObject(OBJ_TREE, references.getId(tree)).accept(defect);
-            }
-            if (!cursor.isGitlink()) {
-                int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
-                introduced.add(child);
-                if (cursor.isTree() && !subtrees.containsKey(child)) {
-                    subtrees.put(child, createSubtree(child, changes));
-                }
-                reserveMemory(introduced.size(), subtrees.size());
-            }
-        }
+        level.forEach(subtree -> subtree.parents().replaceAll(references::findContentKey));
     }
 
     private ByteBuffer readFile(int key) {
@@ -170,11 +125,58 @@ final class TreeDiffer {
             if (reconstructed != null && !id.equals(changes.getEntry().getId())) {
                 subtree.reconstructedParents().add(reconstructed);
             } else {
-                subtree.parentHandles().add(references.getHandle(id, OBJ_TREE));
+                subtree.parents().add(references.getHandle(id, OBJ_TREE));
             }
         }
         return subtree;
     }
 
-    private record Subtree(int handle, IntList parentHandles, List<byte[]> reconstructedParents) {}
+    /** {@code parents} are handles until the level of the tree starts, and then content keys. */
+    private record Subtree(int handle, IntList parents, List<byte[]> reconstructedParents) {}
+
+    /** Visits a tree at each level that it occurs on, since its deepest path decides whether git can read it. */
+    private final class CommitVisitor implements TreeLevels.ChangeVisitor<Subtree> {
+        final IntSet introduced = new IntOpenHashSet();
+        private IntSet nextLevelHandles = IntSet.of();
+        private int levelSize;
+
+        @Override
+        public void startLevel(List<Subtree> trees, int depth) {
+            if (depth > Limits.MAX_TREE_DEPTH) {
+                throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
+            }
+            if (depth > 0) {
+                loadParentTrees(trees);
+            }
+            nextLevelHandles = new IntOpenHashSet(EXPECTED_LEVEL_SIZE);
+            levelSize = trees.size();
+        }
+
+        @Override
+        public @Nullable TreeChanges openChanges(Subtree tree) {
+            int key = references.findContentKey(tree.handle());
+            if (key == DeltaSource.NO_BASE || tree.parents().contains(key)) {
+                return null;
+            }
+            List<byte[]> parents = readParentTrees(tree.parents());
+            parents.addAll(tree.reconstructedParents());
+            return new TreeChanges(readTree(key), parents, references.getObjectFormat());
+        }
+
+        @Override
+        public @Nullable Subtree visitChange(Subtree tree, TreeChanges changes) {
+            TreeCursor cursor = changes.getEntry();
+            for (Defect defect : reservedEntries.findDefects(cursor)) {
+                defects.forObject(OBJ_TREE, references.getId(tree.handle())).accept(defect);
+            }
+            if (cursor.isGitlink()) {
+                return null;
+            }
+            int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
+            introduced.add(child);
+            boolean isNewSubtree = cursor.isTree() && nextLevelHandles.add(child);
+            reserveMemory(introduced.size(), levelSize + nextLevelHandles.size());
+            return isNewSubtree ? createSubtree(child, changes) : null;
+        }
+    }
 }

@@ -8,6 +8,7 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.TreeChanges;
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.TreeLevels;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
@@ -34,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -55,6 +57,10 @@ final class PathHistory {
     private final Upstream upstream;
     private final Int2ObjectMap<Object2IntMap<ObjectId>> entriesByGroupAndId = new Int2ObjectOpenHashMap<>();
     private final BitSet visitedEntries = new BitSet();
+
+    /** By entry, the previous versions that are still to be looked up outside the pack. */
+    private final Int2ObjectMap<ObjectId> externalIds = new Int2ObjectOpenHashMap<>();
+
     private final long[] pathKeys;
     private final int[] previousKeys;
     private final int[] commitIndexes;
@@ -118,16 +124,8 @@ final class PathHistory {
                     .computeIfAbsent(getGroup(entry), (int _) -> new Object2IntAVLTreeMap<>())
                     .put(pack.getId(entry), entry);
         }
-        ContentReader reader = pack.createReader();
-        for (IntList trees = visitRootTrees(); !trees.isEmpty(); ) {
-            // The versions of a directory share delta chains.
-            trees.sort((first, second) -> Long.compare(pathKeys[first], pathKeys[second]));
-            IntList subtrees = new IntArrayList();
-            Int2ObjectMap<ObjectId> externalIds = new Int2ObjectOpenHashMap<>();
-            trees.forEach(tree -> visitChildren(tree, reader, subtrees, externalIds));
-            resolvePreviousVersions(externalIds);
-            trees = subtrees;
-        }
+        TreeLevels.visitChanges(visitRootTrees(), new EntryVisitor());
+        resolvePreviousVersions();
         entriesByGroupAndId.clear();
     }
 
@@ -142,7 +140,6 @@ final class PathHistory {
             return order != 0 ? order : Integer.compare(first, second);
         });
         IntList trees = new IntArrayList();
-        Int2ObjectMap<ObjectId> externalIds = new Int2ObjectOpenHashMap<>();
         for (int i = 0; i < commits.size(); i++) {
             int entry = commits.getInt(i);
             GraphNode commit = nodesByEntry.get(entry);
@@ -154,11 +151,10 @@ final class PathHistory {
                 commitIndexes[tree] = i;
                 trees.add(tree);
                 if (commit.getParentsCount() > 0 && rootIds.containsKey(commit.getParents(0))) {
-                    setPreviousVersion(tree, rootIds.get(commit.getParents(0)), externalIds);
+                    setPreviousVersion(tree, rootIds.get(commit.getParents(0)));
                 }
             }
         }
-        resolvePreviousVersions(externalIds);
         return trees;
     }
 
@@ -212,30 +208,7 @@ final class PathHistory {
         return rootIds;
     }
 
-    private void visitChildren(int tree, ContentReader reader, IntList subtrees, Int2ObjectMap<ObjectId> externalIds) {
-        List<byte[]> previous =
-                previousKeys[tree] == NO_BASE ? List.of() : List.of(reader.readBytes(previousKeys[tree]));
-        for (TreeChanges changes = new TreeChanges(reader.readBytes(tree), previous, pack.getObjectFormat());
-                changes.advance(); ) {
-            TreeCursor cursor = changes.getEntry();
-            int child = cursor.isGitlink() ? NO_BASE : findEntry(getGroup(tree), cursor.getId());
-            if (!tryVisit(child)) {
-                continue;
-            }
-            commitIndexes[child] = commitIndexes[tree];
-            pathKeys[child] = computePathKey(pathKeys[tree], cursor.getName());
-            if (cursor.isTree()) {
-                subtrees.add(child);
-            }
-            for (ObjectId id : changes.listPreviousIds()) {
-                if (!pack.hasId(child, id)) {
-                    setPreviousVersion(child, id, externalIds);
-                }
-            }
-        }
-    }
-
-    private void setPreviousVersion(int entry, ObjectId id, Int2ObjectMap<ObjectId> externalIds) {
+    private void setPreviousVersion(int entry, ObjectId id) {
         int ownEntry = findEntry(getGroup(entry), id);
         previousKeys[entry] = ownEntry != NO_BASE ? ownEntry : findEntry(upstream.group(), id);
         if (previousKeys[entry] == NO_BASE) {
@@ -243,7 +216,7 @@ final class PathHistory {
         }
     }
 
-    private void resolvePreviousVersions(Int2ObjectMap<ObjectId> externalIds) {
+    private void resolvePreviousVersions() {
         externalIds
                 .keySet()
                 .intStream()
@@ -269,6 +242,7 @@ final class PathHistory {
                                 .ifPresent(info -> previousKeys[entry] = SpooledPack.toPoolKey(info.number()));
                     }
                 });
+        externalIds.clear();
     }
 
     private int getGroup(int entry) {
@@ -297,5 +271,40 @@ final class PathHistory {
         return (suffix << 48)
                 | ((Arrays.hashCode(name) & 0xffffffL) << 24)
                 | (HashCommon.murmurHash3(directoryKey) >>> 40);
+    }
+
+    private final class EntryVisitor implements TreeLevels.ChangeVisitor<Integer> {
+        private final ContentReader reader = pack.createReader();
+
+        @Override
+        public void startLevel(List<Integer> trees, int depth) {
+            resolvePreviousVersions();
+            // The versions of a directory share delta chains.
+            trees.sort(Comparator.comparingLong(tree -> pathKeys[tree]));
+        }
+
+        @Override
+        public TreeChanges openChanges(Integer tree) {
+            List<byte[]> previous =
+                    previousKeys[tree] == NO_BASE ? List.of() : List.of(reader.readBytes(previousKeys[tree]));
+            return new TreeChanges(reader.readBytes(tree), previous, pack.getObjectFormat());
+        }
+
+        @Override
+        public @Nullable Integer visitChange(Integer tree, TreeChanges changes) {
+            TreeCursor cursor = changes.getEntry();
+            int child = cursor.isGitlink() ? NO_BASE : findEntry(getGroup(tree), cursor.getId());
+            if (!tryVisit(child)) {
+                return null;
+            }
+            commitIndexes[child] = commitIndexes[tree];
+            pathKeys[child] = computePathKey(pathKeys[tree], cursor.getName());
+            for (ObjectId id : changes.listPreviousIds()) {
+                if (!pack.hasId(child, id)) {
+                    setPreviousVersion(child, id);
+                }
+            }
+            return cursor.isTree() ? child : null;
+        }
     }
 }

@@ -397,10 +397,10 @@ public final class ObjectLoader implements DeltaSource {
     public void loadTipTrees() {
         isWalkingTrees = true;
         long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);
-        TipIndex index = loadTipIndex(maxBytes, TipIndex.Scope.ALL);
+        TipIndex index = loadTipIndex(maxBytes, TipIndex.Scope.ALL_AND_TREE_CHUNKS);
         ignoreDataLoss(() -> index.claimTreeChunks(maxBytes).stream()
                 .filter(address -> !isChunkCached(address))
-                .gather(Gatherers.windowFixed(2 * BATCH_SIZE))
+                .gather(Gatherers.windowFixed(TipIndex.MAX_TREE_CHUNK_COUNT))
                 .forEach(this::readChunks));
     }
 
@@ -499,21 +499,40 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     /**
-     * Caches the numbers of those of {@code ids} that share a chunk with one of {@code neighbors} and pass {@code isValid}.
-     * The versions of a path mostly share a chunk, and so do the objects of a push.
+     * Like {@link #findNumbers}, without a read of the object index. It returns the known numbers, and caches those of the objects that share a
+     * chunk with one of {@code neighbors}. The versions of a path mostly share a chunk, and so do the objects of a push.
      */
-    public void cacheNumbersNear(Collection<ObjectId> ids, RoaringBitmap neighbors, IntPredicate isValid) {
-        Set<ObjectId> uncachedIds = new HashSet<>(ids);
-        uncachedIds.removeIf(this::isNumberCached);
-        if (!uncachedIds.isEmpty()) {
-            IntSet idPrefixes = IntOpenHashSet.toSet(uncachedIds.stream().mapToInt(ObjectInfo::getIdPrefix));
+    public Map<ObjectId, NumberedObject> findNumbersNear(
+            Collection<ObjectId> ids, RoaringBitmap neighbors, IntPredicate isValid) {
+        Map<ObjectId, NumberedObject> found = HashMap.newHashMap(ids.size());
+        Set<ObjectId> unknownIds = new HashSet<>();
+        for (ObjectId id : ids) {
+            if (found.computeIfAbsent(id, _ -> findKnownNumber(id, isValid)) == null) {
+                unknownIds.add(id);
+            }
+        }
+        if (!unknownIds.isEmpty()) {
+            IntSet idPrefixes = IntOpenHashSet.toSet(unknownIds.stream().mapToInt(ObjectInfo::getIdPrefix));
             forEachLocalIndex(
                     neighbors,
                     (localIndex, _) -> ObjectInfo.findByIdPrefix(localIndex, idPrefixes, getObjectFormat())
-                            .filter(object -> isValid.test(object.number()) && uncachedIds.remove(object.id()))
-                            .forEach(object ->
-                                    cacheNumber(object.id(), new NumberedObject(object.number(), object.type()))));
+                            .filter(info -> isValid.test(info.number()) && unknownIds.remove(info.id()))
+                            .forEach(info -> {
+                                NumberedObject object = new NumberedObject(info.number(), info.type());
+                                found.put(info.id(), object);
+                                cacheNumber(info.id(), object);
+                            }));
         }
+        return found;
+    }
+
+    private @Nullable NumberedObject findKnownNumber(ObjectId id, IntPredicate isValid) {
+        NumberedObject listed = tips.findNumber(id, isValid);
+        if (listed != null) {
+            return listed;
+        }
+        NumberedObject cached = services.index().findCached(getPoolId(), id);
+        return cached != null && isValid.test(cached.number()) ? cached : null;
     }
 
     public ObjectInfo readInfo(int number) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -31,12 +32,17 @@ import org.roaringbitmap.RoaringBitmap;
 record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
     static final TipIndex EMPTY = new TipIndex(Map.of());
 
+    /** The chunks with trees that one batch reads. */
+    static final int MAX_TREE_CHUNK_COUNT = 64;
+
     /** Which local indexes {@link #load} may read. It also covers those that a header embeds, and the cached tables. */
     enum Scope {
         NONE,
         /** Leaves the blobs of a segment to its entry directory, if it has one. */
         TREES,
-        ALL
+        ALL,
+        /** Also reads the first chunks with trees that the headers mark, which a walk would read next. */
+        ALL_AND_TREE_CHUNKS
     }
 
     /**
@@ -78,6 +84,7 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
                 long sizeBytes =
                         localIndexes.stream().mapToLong(ChunkAddress::size).sum();
                 boolean isInScope = scope == Scope.ALL
+                        || scope == Scope.ALL_AND_TREE_CHUNKS
                         || (scope == Scope.TREES && (key.isTreesOnly() || segment.getDirectory() == null))
                         || localIndexes.stream().allMatch(ChunkAddress.Inline.class::isInstance);
                 if (sizeBytes > 0 && sizeBytes <= remainingBytes && isInScope) {
@@ -92,7 +99,9 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
                 }
             }
         }
-        List<LocalIndexTable> tables = cache.getAll(keys, missing -> readTables(missing, headers, chunks));
+        List<LocalIndexTable> tables = cache.getAll(
+                keys,
+                missing -> readTables(missing, headers, chunks, scope == Scope.ALL_AND_TREE_CHUNKS ? maxBytes : 0));
         Map<SegmentEntry, LocalIndexTable> tablesBySegment = new LinkedHashMap<>();
         for (int i = 0; i < keys.size(); i++) {
             tablesBySegment.put(keys.get(i).entry(), tables.get(i));
@@ -148,12 +157,17 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
     }
 
     private static List<LocalIndexTable> readTables(
-            List<TableKey> keys, Map<SegmentEntry, Segment> headers, ChunkStore chunks) {
+            List<TableKey> keys, Map<SegmentEntry, Segment> headers, ChunkStore chunks, long maxTreeChunkBytes) {
         List<List<ChunkAddress>> addresses = keys.stream()
                 .map(key -> requireNonNull(headers.get(key.entry())).listTipIndexes(key.isTreesOnly()))
                 .toList();
+        Stream<ChunkAddress> treeChunks = keys.stream()
+                .flatMap(key -> requireNonNull(headers.get(key.entry())).listMarkedTreeChunks().stream())
+                .filter(address -> !chunks.isCached(address))
+                .limit(Math.min(MAX_TREE_CHUNK_COUNT, maxTreeChunkBytes / ChunkStore.MAX_CHUNK_BYTES));
         List<byte[]> localIndexes =
-                chunks.readAll(addresses.stream().flatMap(List::stream).toList());
+                chunks.readAll(Stream.concat(addresses.stream().flatMap(List::stream), treeChunks)
+                        .toList());
         List<LocalIndexTable> tables = new ArrayList<>();
         int start = 0;
         for (int i = 0; i < keys.size(); i++) {

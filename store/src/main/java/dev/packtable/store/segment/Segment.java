@@ -150,6 +150,14 @@ public final class Segment {
                 .toList();
     }
 
+    /** Returns the data chunks of {@link #listTipIndexes} that the header marks as having trees. */
+    public List<ChunkAddress> listMarkedTreeChunks() {
+        return listTipChunkIndexes(/* isTreesOnly= */ true)
+                .intStream()
+                .mapToObj(i -> dataChunks.get(i).data())
+                .toList();
+    }
+
     IntList listTipChunkIndexes(boolean isTreesOnly) {
         return IntArrayList.toList(
                 (hasTipTree() ? tipTreeChunkIndexes.intStream() : IntStream.range(0, dataChunks.size()))
