@@ -32,6 +32,7 @@
     <errorprone.excludedPaths>.*/generated-sources/.*</errorprone.excludedPaths>
     <!-- Most tests wait for processes and timers, so two JVMs keep two cores busy. bin/test starts more on more cores. -->
     <forkCount>2</forkCount>
+    <test.object.format>sha1</test.object.format>
     <test.jvm.options>-Xmx2g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</test.jvm.options>
   </properties>
 
@@ -254,6 +255,9 @@
           <configuration>
             <argLine>${test.jvm.options} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.security.provider=ALL-UNNAMED</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <environmentVariables>
+              <GIT_DEFAULT_HASH>${test.object.format}</GIT_DEFAULT_HASH>
+            </environmentVariables>
             <systemPropertyVariables>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
               <!-- Affects only the tests with @Execution(CONCURRENT), which get a thread per core. -->

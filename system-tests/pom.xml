@@ -70,6 +70,18 @@
               <forkCount>1</forkCount>
             </configuration>
           </execution>
+          <execution>
+            <id>sha256-test</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>both-formats</groups>
+              <environmentVariables>
+                <GIT_DEFAULT_HASH>sha256</GIT_DEFAULT_HASH>
+              </environmentVariables>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

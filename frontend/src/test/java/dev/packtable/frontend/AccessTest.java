@@ -135,8 +135,8 @@ final class AccessTest extends FrontendTestBase {
     }
 
     private void assertWritesRefused(String token, int status) throws Exception {
-        String zeroId = "0".repeat(40);
-        String target = "'ref':'refs/heads/new','old_id':'" + zeroId + "'";
+
+        String target = "'ref':'refs/heads/new','old_id':'" + ZERO_ID + "'";
         frontend.sendGet(token, "/acme/app.git/info/refs?service=git-receive-pack")
                 .assertStatus(status);
         frontend.callApi(token, "GET", APP + "/-/ref-log", "").assertStatus(status);
@@ -144,7 +144,7 @@ final class AccessTest extends FrontendTestBase {
                         token,
                         "POST",
                         APP + "/-/refs",
-                        "{'updates':[{" + target.replace("'ref'", "'name'") + ",'new_id':'" + zeroId + "'}]}")
+                        "{'updates':[{" + target.replace("'ref'", "'name'") + ",'new_id':'" + ZERO_ID + "'}]}")
                 .assertStatus(status);
         frontend.callApi(
                         token,

@@ -16,10 +16,12 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The parts of an archive that depend on tags or on invalid attributes, and archives that fail. */
+@Tag("both-formats")
 final class ArchiveApiTest extends FrontendTestBase {
     private static final String ARCHIVE_PATH = "/api/v1" + APP + "/-/archive?format=tar";
 

@@ -11,9 +11,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The batch call, refs with their commits, signatures, and what the reads of many objects may reveal. */
+@Tag("both-formats")
 final class BatchReadsApiTest extends FrontendTestBase {
     private static final String READ_TOKEN = TestFrontend.createToken(Permission.READ, "acme/app");
 
@@ -95,7 +97,7 @@ final class BatchReadsApiTest extends FrontendTestBase {
         List<String> updates = runScript("git for-each-ref --format='%(objectname) %(refname)' 'refs/heads/b*'")
                 .lines()
                 .map(line -> "{'name':'%s','old_id':'%s','new_id':'%s'}"
-                        .formatted(line.substring(41), ZERO_ID, line.substring(0, 40)))
+                        .formatted(line.substring(ID_LENGTH + 1), ZERO_ID, line.substring(0, ID_LENGTH)))
                 .toList();
         for (int start = 0; start < updates.size(); start += 500) {
             frontend.callApi("POST", APP + "/-/refs", "{'updates':" + updates.subList(start, start + 500) + "}")

@@ -17,11 +17,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares commits, merges and rebases with stock git's. */
+@Tag("both-formats")
 final class CommitApiTest extends FrontendTestBase {
     private static final String FUNCTIONS = """
             commit() { git add -A; git commit -q --allow-empty -m "${1:-change}"; }

@@ -16,9 +16,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares patches, archives and object content with stock git's. */
+@Tag("both-formats")
 final class ContentApiTest extends FrontendTestBase {
     @BeforeEach
     void startFrontend() throws Exception {

@@ -29,11 +29,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits and merges with {@code on_current_tip}. */
+@Tag("both-formats")
 final class CurrentTipApiTest extends FrontendTestBase {
     private static final String COMMON_FIELDS =
             "'ref':'refs/heads/main','on_current_tip':true,'message':'m','author':{'name':'A','email':'a@example.com'}";

@@ -15,9 +15,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares the recursive tree, grep and diff with stock git on generated trees. Paths and contents are byte strings. */
+@Tag("both-formats")
 final class FileReadsApiTest extends FrontendTestBase {
     private static final List<String> NAMES = List.of("a", "a.b", "a0", "b c", "caf\303\251", "\351", "z");
     private static final List<String> WORDS = List.of(
@@ -172,7 +174,7 @@ final class FileReadsApiTest extends FrontendTestBase {
         files.remove("late-nul");
         files.put("late-nul/file", new File("100644", "now a directory\n"));
         files.put("binary", new File("100644", "alpha \n\0"));
-        files.put("a/module", new File("160000", "2".repeat(40)));
+        files.put("a/module", new File("160000", "2".repeat(ID_LENGTH)));
         pushFiles("new");
 
         for (String path : List.of("", "a", "z/a.b", "late-nul", "binary", "absent")) {

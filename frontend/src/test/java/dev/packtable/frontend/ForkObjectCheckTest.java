@@ -3,9 +3,11 @@ package dev.packtable.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The object checks of a push also cover what it takes over from another member of the pool. */
+@Tag("both-formats")
 final class ForkObjectCheckTest extends FrontendTestBase {
     private static final String BAD_MODULES = "[submodule \"a\"]\n\tpath = a\n\turl = --option\n";
 

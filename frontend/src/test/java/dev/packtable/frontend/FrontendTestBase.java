@@ -22,8 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test its own front end and directory, and runs client programs there without the user's configuration. */
 abstract class FrontendTestBase {
-    static final String ZERO_ID = "0".repeat(40);
-    static final String UNKNOWN_ID = "1".repeat(40);
+    static final int ID_LENGTH = TestFrontend.FORMAT.getHexLength();
+    static final String ZERO_ID = "0".repeat(ID_LENGTH);
+    static final String UNKNOWN_ID = "1".repeat(ID_LENGTH);
     static final String APP = "/repositories/acme/app";
 
     record ProcessResult(int exitCode, String output) {}
@@ -91,7 +92,7 @@ abstract class FrontendTestBase {
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile());
-        builder.environment().keySet().retainAll(Set.of("PATH"));
+        builder.environment().keySet().retainAll(Set.of("PATH", "GIT_DEFAULT_HASH"));
         builder.environment()
                 .putAll(Map.of(
                         "HOME",

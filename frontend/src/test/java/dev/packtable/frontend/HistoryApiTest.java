@@ -21,11 +21,12 @@ import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectInserter;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares the queries of history with stock git. */
+@Tag("both-formats")
 final class HistoryApiTest extends FrontendTestBase {
     private static final int COMMIT_COUNT = 120;
     private static final List<String> FILES =
@@ -189,8 +190,8 @@ final class HistoryApiTest extends FrontendTestBase {
                 "collision",
                 IntStream.iterate(0, i -> i + 1)
                         .mapToObj(Integer::toString)
-                        .filter(text -> new ObjectInserter.Formatter()
-                                .idFor(OBJ_BLOB, text.getBytes(UTF_8))
+                        .filter(text -> TestFrontend.FORMAT
+                                .computeId(OBJ_BLOB, text.getBytes(UTF_8))
                                 .name()
                                 .startsWith(prefix))
                         .findFirst()
@@ -244,7 +245,7 @@ final class HistoryApiTest extends FrontendTestBase {
                 .as("%s:%s", revision, path)
                 .isEqualTo(runGit("-C work blame -sl --root " + revision + " -- " + path)
                         .lines()
-                        .map(line -> line.substring(0, 40))
+                        .map(line -> line.substring(0, ID_LENGTH))
                         .toList());
     }
 

@@ -2,7 +2,9 @@ package dev.packtable.frontend;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 
+@Tag("both-formats")
 final class HttpTransportTest extends TransportTestBase {
     @BeforeEach
     void startFrontend() throws IOException {

@@ -130,7 +130,7 @@ final class LimitedTokenTest extends FrontendTestBase {
     void firstPushDoesNotMoveHead() throws Exception {
         String path = "/repositories/acme/empty";
         String push = "-C work push -q " + frontend.getGitUrl(createLimitedToken(Permission.ADMIN), "acme/empty");
-        frontend.callApi("POST", "/repositories", "{'name':'acme/empty'}").assertStatus(201);
+        frontend.createRepository("acme/empty");
 
         runGit(push + " main:own/a");
         assertThat(frontend.callApi("GET", path, "")

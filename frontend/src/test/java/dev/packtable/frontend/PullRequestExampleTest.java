@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("both-formats")
 final class PullRequestExampleTest extends FrontendTestBase {
     @Test
     void documentedCommandsMergePullRequest() throws Exception {

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the read API with stock git on the same history. */
+@Tag("both-formats")
 final class ReadApiTest extends FrontendTestBase {
     private static final String SOURCE_TEXT =
             IntStream.range(0, 50).mapToObj("%d\n"::formatted).collect(Collectors.joining());

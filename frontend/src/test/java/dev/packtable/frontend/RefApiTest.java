@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("both-formats")
 final class RefApiTest extends FrontendTestBase {
     private final String writeToken = createToken(Permission.WRITE, "acme/app");
     private String tipId;
@@ -47,7 +49,11 @@ final class RefApiTest extends FrontendTestBase {
             assertThat(readLog(cursor).get("entries")).isEmpty();
 
             frontend.callApi("DELETE", APP, "").assertStatus(204);
-            frontend.callApi("POST", "/repositories", "{'name':'acme/app'" + idField + "}")
+            frontend.callApi(
+                            "POST",
+                            "/repositories",
+                            "{'name':'acme/app','object_format':'" + TestFrontend.FORMAT.getName() + "'" + idField
+                                    + "}")
                     .assertStatus(201);
             pushAll();
 
@@ -115,7 +121,7 @@ final class RefApiTest extends FrontendTestBase {
                 "log?exclude=",
                 "blame?path=private&revision=",
                 "objects/")) {
-            for (int length : List.of(7, 40)) {
+            for (int length : List.of(7, 40, ID_LENGTH)) {
                 String actual = frontend.callApi("GET", APP + "/-/" + path + forkTipId.substring(0, length), "")
                         .assertStatus(404)
                         .getText();

@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Listings that consist of cached blocks of ref layers, against those of git. */
+@Tag("both-formats")
 final class RefListingTest extends FrontendTestBase {
     private static final int REFS_PER_NAMESPACE = 500;
     private static final List<String> NAMESPACES = List.of("refs/heads/b", "refs/notes/n", "refs/tags/t");

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
@@ -33,11 +35,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("both-formats")
 final class SshTransportTest extends TransportTestBase {
     private String keyId;
 
@@ -63,6 +67,7 @@ final class SshTransportTest extends TransportTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keyOpensNextRepositoryOfANameOnlyAfterItIsGrantedAgain(boolean isKeyOfClusterVersion2) throws Exception {
+        assumeTrue(TestFrontend.FORMAT == ObjectFormat.SHA_1, "SHA-256 needs cluster version 4");
         var metadata = (InMemoryMetadataTable) frontend.metadata;
         String path = "/ssh-keys/" + keyId;
         metadata.setClusterVersion(3);
@@ -390,7 +395,7 @@ final class SshTransportTest extends TransportTestBase {
     @Test
     void refusesCorruptPackOnAnOpenStream() throws Exception {
         // 10,000 empty blobs, enough for the store to read ahead, and a wrong trailer.
-        String pack = "PACK\0\0\0\2\0\0\47\20" + "0x\234\3\0\0\0\0\1".repeat(10_000) + "0".repeat(20);
+        String pack = "PACK\0\0\0\2\0\0\47\20" + "0x\234\3\0\0\0\0\1".repeat(10_000) + "0".repeat(ID_LENGTH / 2);
         String commands =
                 TestFrontend.encodeLines(ZERO_ID + " " + UNKNOWN_ID + " refs/tags/blob\0report-status", "0000");
         Process client = startService("receive-pack");

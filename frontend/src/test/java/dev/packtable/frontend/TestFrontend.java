@@ -18,6 +18,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.frontend.affinity.AffinityConfig;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
@@ -49,12 +50,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A front end on loopback, with the real store on in-memory tables. Set its fields, and then call {@link #start}. */
 final class TestFrontend implements AutoCloseable {
     static final String ADMIN_TOKEN = "admin-token-for-tests";
     static final String SIGNING_KEY = "signing-key-for-tests-0123456789abcdef";
     static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    /** The format of all repositories. Git's own variable selects it. */
+    static final ObjectFormat FORMAT = ObjectFormat.findByName(System.getenv().getOrDefault("GIT_DEFAULT_HASH", "sha1"))
+            .orElseThrow();
 
     record Response(HttpResponse<byte[]> http) {
         int getStatus() {
@@ -119,7 +125,10 @@ final class TestFrontend implements AutoCloseable {
         caches = StoreCaches.create(runtime, options.cacheBytes());
         store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.DEFAULT);
         if (store.list("", "", 1).isEmpty()) {
-            store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
+            // No front end has a hint of a format yet, so the first SHA-256 repository need not wait.
+            clock.replacements.put("await", () -> true);
+            createRepository("acme/app");
+            clock.replacements.remove("await");
         }
         FrontendLimits limits =
                 new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
@@ -146,6 +155,10 @@ final class TestFrontend implements AutoCloseable {
                         () -> clusterStatus.get()));
     }
 
+    void createRepository(String name) {
+        store.create(RepositorySettings.createDefault(new RepositoryName(name)), FORMAT, null);
+    }
+
     static String createToken(Permission permission, String... repositories) {
         return new TokenSigner(SIGNING_KEY)
                 .createToken(new Grant("user-1", permission, List.of(repositories)), Duration.ofHours(1));
@@ -163,9 +176,12 @@ final class TestFrontend implements AutoCloseable {
         return token.serialize();
     }
 
-    /** Encodes pkt-lines. {@code 0000} and {@code 0001} stand for themselves. */
+    /** Encodes pkt-lines. {@code 0000} and {@code 0001} stand for themselves, and a command gets its object format. */
     static String encodeLines(String... lines) {
         return Arrays.stream(lines)
+                .flatMap(line -> line.startsWith("command=")
+                        ? Stream.of(line, "object-format=" + FORMAT.getName())
+                        : Stream.of(line))
                 .map(line -> line.matches("000[01]") ? line : "%04x%s\n".formatted(line.length() + 5, line))
                 .collect(Collectors.joining());
     }

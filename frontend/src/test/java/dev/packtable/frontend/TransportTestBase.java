@@ -2,8 +2,6 @@ package dev.packtable.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RepositorySettings;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.util.ArrayList;
@@ -120,7 +118,7 @@ abstract class TransportTestBase extends FrontendTestBase {
     @CsvSource({"acme/other,''", "acme/team/info/refs,''", "acme/team/app,.git/"})
     void servesNestedNamesWithOrWithoutSuffix(String name, String suffix) throws Exception {
         initialize(2);
-        frontend.store.create(RepositorySettings.createDefault(new RepositoryName(name)));
+        frontend.createRepository(name);
         String url = getUrl(name).replaceFirst("\\.git$", suffix);
         String tipId = commitFile("file", "content");
 

@@ -25,11 +25,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that stock git does not send, and properties of responses that it does not show. */
+@Tag("both-formats")
 final class WireProtocolTest extends FrontendTestBase {
     private static final String INFO_REFS = "/acme/app.git/info/refs?service=git-upload-pack";
 
@@ -85,8 +87,9 @@ final class WireProtocolTest extends FrontendTestBase {
 
     @Test
     void shallowLinesHaveNoLineFeed() throws Exception {
-        assertThat(fetchWith("deepen 1")).contains("0034shallow " + tipId + "0001");
-        assertThat(fetchWith("shallow " + tipId, "deepen 2")).contains("0036unshallow " + tipId + "0001");
+        assertThat(fetchWith("deepen 1")).contains("%04xshallow ".formatted(12 + ID_LENGTH) + tipId + "0001");
+        assertThat(fetchWith("shallow " + tipId, "deepen 2"))
+                .contains("%04xunshallow ".formatted(14 + ID_LENGTH) + tipId + "0001");
     }
 
     @Test

@@ -10,17 +10,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.RepositoryName;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever a push accepts, stock git clones and a backup restores. For a longer run, pass {@code -Dmutation.seeds=N}. */
+@Tag("both-formats")
 class AcceptedPushTest extends TransferTestBase {
     private static final RepositoryName REPOSITORY = new RepositoryName("a/app");
     private static final int MUTANTS_PER_SEED = 300;
@@ -35,7 +38,7 @@ class AcceptedPushTest extends TransferTestBase {
 
     @BeforeEach
     void createRepository() throws Exception {
-        cluster.getApi().createRepository(REPOSITORY, null);
+        cluster.getApi().createRepository(REPOSITORY, null, ObjectFormat.CREATION_FIELDS);
         client = new WireClient(cluster.connectAsAdminOf("*"), REPOSITORY, Protocol.V0);
         assertThat(tryCreateRef(MAIN, commit)).isTrue();
     }
@@ -68,8 +71,8 @@ class AcceptedPushTest extends TransferTestBase {
     }
 
     @Test
-    void tagHasAtLeast64Bytes() throws Exception {
-        assertThat(createShortTag("").getContent()).hasSize(63);
+    void tagHasAtLeast24BytesBesideItsTarget() throws Exception {
+        assertThat(createShortTag("").getContent()).hasSize(23 + 2 * ObjectFormat.ID_LENGTH);
 
         assertThat(tryCreateRef("refs/tags/short", createShortTag(""))).isFalse();
         assertThat(tryCreateRef("refs/tags/a", createShortTag("a"))).isTrue();

@@ -9,7 +9,6 @@ import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Endpoint;
 import dev.packtable.cli.client.Git;
 import dev.packtable.store.MaintenanceTask;
-import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.table.KnownIssue;
 import java.io.IOException;
@@ -337,7 +336,7 @@ class BackupGuardTest extends BackupTestBase {
         executeBackup("prune", "--keep=1").expectSuccess();
 
         Git contents = new Git(directory.resolve("contents.git"));
-        contents.initBareRepository(ObjectFormat.SHA_1);
+        contents.initBareRepository(ApiClient.getObjectFormat(cluster.getRepository("a/app")));
         for (Path pack : listFiles(".pack")) {
             contents.indexPack(pack);
         }

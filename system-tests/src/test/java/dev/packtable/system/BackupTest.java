@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.cli.support.Json;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -18,13 +19,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** {@code packtable backup}, without faults. */
+@Tag("both-formats")
 class BackupTest extends BackupTestBase {
     @Test
     void restoresEverySnapshotIntoEmptyCluster() throws Exception {
-        cluster.getApi().createRepository(new RepositoryName("d/team/empty"), null);
+        cluster.getApi().createRepository(new RepositoryName("d/team/empty"), null, ObjectFormat.CREATION_FIELDS);
         cluster.updateRepository(
                 "a/app",
                 Map.of(
@@ -146,7 +149,7 @@ class BackupTest extends BackupTestBase {
         createSnapshot();
         cluster.updateRepository("a/app", Map.of("name", "a/renamed"));
         cluster.deleteRepository("c/tool");
-        cluster.getApi().createRepository(new RepositoryName("c/tool"), null);
+        cluster.getApi().createRepository(new RepositoryName("c/tool"), null, ObjectFormat.CREATION_FIELDS);
         forcePush("b/app", sharedCommit);
         List<RepositoryState> expected = readState(cluster);
 

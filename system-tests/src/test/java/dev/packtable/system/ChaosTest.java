@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.bench.BenchCommand;
 import dev.packtable.table.PortBlock;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +16,11 @@ import java.util.stream.Collectors;
 import org.eclipse.jgit.util.QuotedString;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A short run of {@code packtable-bench chaos}. docs/guarantees.md has the command for the full one. */
 @Tag("exclusive")
@@ -29,10 +31,13 @@ class ChaosTest {
     @AutoClose
     private final PortBlock ports = PortBlock.reserveAny();
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"sha1", "sha256"})
     @Timeout(value = TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
-    void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home) throws IOException {
+    void promisesHoldUnderFaults(String objectFormat, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home)
+            throws IOException {
         ProcessBuilder chaos = Packtable.createProcess();
+        chaos.environment().put(ObjectFormat.VARIABLE, objectFormat);
         List<String> command = chaos.command();
         command.removeLast();
         command.addAll(List.of(

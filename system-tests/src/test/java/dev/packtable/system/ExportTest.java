@@ -10,6 +10,7 @@ import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How an export follows repositories, and what it leaves when it fails. */
+@Tag("both-formats")
 class ExportTest extends TransferTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -40,7 +43,7 @@ class ExportTest extends TransferTestBase {
         cluster.updateRepository("a/renamed", Map.of("name", "b/team/private", "public", false));
         cluster.deleteRepository("a/deleted");
         cluster.deleteRepository("a/reused");
-        cluster.getApi().createRepository(new RepositoryName("a/reused"), null);
+        cluster.getApi().createRepository(new RepositoryName("a/reused"), null, ObjectFormat.CREATION_FIELDS);
         GitClient kept = createSource("a/kept", Map.of(MAIN, history.get(3)));
         kept.run("push", cluster.getGitUrl("a/kept"), "main");
 
@@ -146,7 +149,7 @@ class ExportTest extends TransferTestBase {
         cluster.run("import", "--update", sourceDirectory);
         cluster.runBefore("getPoolStatistics", () -> {
             cluster.deleteRepository("a/app");
-            cluster.getApi().createRepository(new RepositoryName("a/app"), null);
+            cluster.getApi().createRepository(new RepositoryName("a/app"), null, ObjectFormat.CREATION_FIELDS);
         });
 
         assertThat(cluster.run("export", outputDirectory)).contains("a/app: skipped");
@@ -177,7 +180,7 @@ class ExportTest extends TransferTestBase {
     @Test
     void exportRefusesTokenThatCannotSeeHiddenRefs() throws Exception {
         RepositoryName name = new RepositoryName("hidden/project");
-        cluster.getApi().createRepository(name, null);
+        cluster.getApi().createRepository(name, null, ObjectFormat.CREATION_FIELDS);
         cluster.getApi().updateRepository(name, Map.of("hidden_ref_prefixes", List.of("refs/pull/")));
         Path tokenFile = Files.writeString(
                 directory.resolve("token"), InMemoryCluster.createToken(Permission.READ, name.value()));
@@ -251,7 +254,7 @@ class ExportTest extends TransferTestBase {
         GitClient second = createSource("a/second", Map.of(MAIN, history.get(1)));
         cluster.run("import", sourceDirectory);
         cluster.updateRepository("a/first", Map.of("name", "a/initial"));
-        cluster.getApi().createRepository(new RepositoryName("a/first"), null);
+        cluster.getApi().createRepository(new RepositoryName("a/first"), null, ObjectFormat.CREATION_FIELDS);
         cluster.run("export", outputDirectory);
         // The next export therefore moves two copies away from this name.
         cluster.deleteRepository("a/first");
@@ -301,11 +304,11 @@ class ExportTest extends TransferTestBase {
     void groupWithSubgroupsObjectsAndRefsIsNoRepository() throws Exception {
         createSource("a/app", Map.of(MAIN, history.get(0)));
         cluster.run("import", sourceDirectory);
-        cluster.getApi().createRepository(new RepositoryName("a/objects/app"), null);
-        cluster.getApi().createRepository(new RepositoryName("a/refs/app"), null);
+        cluster.getApi().createRepository(new RepositoryName("a/objects/app"), null, ObjectFormat.CREATION_FIELDS);
+        cluster.getApi().createRepository(new RepositoryName("a/refs/app"), null, ObjectFormat.CREATION_FIELDS);
         cluster.run("export", outputDirectory);
         cluster.deleteRepository("a/app");
-        cluster.getApi().createRepository(new RepositoryName("a/app"), null);
+        cluster.getApi().createRepository(new RepositoryName("a/app"), null, ObjectFormat.CREATION_FIELDS);
 
         cluster.run("export", outputDirectory);
 

@@ -14,11 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The forms of {@code git clone} and {@code git fetch}. */
+@Tag("both-formats")
 class FetchTest extends ProtocolTestBase {
     private static final int OBJECTS_PER_COMMIT = 4;
 

@@ -7,12 +7,14 @@ import dev.packtable.cli.support.HttpClients;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One front end, as its administrator sees it. */
@@ -50,7 +52,7 @@ final class Frontend {
 
     RepositoryName createFork(@Nullable RepositoryName parent) throws IOException, InterruptedException {
         RepositoryName name = TestCluster.generateName();
-        api.createRepository(name, parent);
+        api.createRepository(name, parent, parent == null ? ObjectFormat.CREATION_FIELDS : Map.of());
         return name;
     }
 

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,7 @@ final class FsckCases {
         addCases("badFilemode", tree, "100664 a", "40755 a", "644 a", "170000 a", "1100644 a,100600 b");
         addCases("badTree", tree, "100648 a", " a", "100644 ");
         addCases("badTree", text -> createRawTree(text), "100644 a\0short", "100644");
-        addCases("nullSha1", text -> createRawTree(text + "\0".repeat(21)), "160000 a");
+        addCases("nullSha1", text -> createRawTree(text + "\0".repeat(1 + ObjectFormat.ID_LENGTH)), "160000 a");
         addCases("gitmodulesSymlink", tree, "120000 .gitmodules", "120000 a\\GITMOD~1");
         addCases("gitmodulesBlob", tree, "40000 .gitmodules");
         addCases("gitmodulesMissing", tree, "160000 .gitmodules");

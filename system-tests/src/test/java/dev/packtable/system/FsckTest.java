@@ -20,12 +20,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The checks of pushed objects, with the newest {@code git index-pack --strict} as the oracle. */
+@Tag("both-formats")
 class FsckTest {
     private static final String IMPORT_OPTION = "--push-option=packtable.import";
     private static final Set<String> HARMLESS_IDS =
@@ -158,7 +160,7 @@ class FsckTest {
 
         push.expectSuccess();
         assertThat(push.errorOutput())
-                .containsPattern("warning: commit \\w{40}: multipleAuthors")
+                .containsPattern("warning: commit \\w{40,}: multipleAuthors")
                 .contains("treeNotSorted", "gitmodulesUrl");
         RepositoryName fork = frontend.createFork(repository);
         frontend.runMaintenance(fork, MaintenanceTask.DETACH);

@@ -3,6 +3,7 @@ package dev.packtable.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.testkit.pack.ObjectFormat;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,7 @@ record GitClient(Path directory, Protocol protocol, Map<String, String> environm
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         builder.environment().keySet().removeIf(name -> name.startsWith("GIT_"));
         builder.environment().putAll(Subprocess.GIT_ENVIRONMENT);
+        builder.environment().put(ObjectFormat.VARIABLE, ObjectFormat.NAME);
         builder.environment().putAll(environment);
         return Execution.run(builder, input);
     }

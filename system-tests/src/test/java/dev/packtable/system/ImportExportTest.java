@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code packtable import} and {@code packtable export} as processes, on a real cluster. */
+@Tag("both-formats")
 class ImportExportTest {
     private final List<RawObject> history = createChain("main", 5);
 

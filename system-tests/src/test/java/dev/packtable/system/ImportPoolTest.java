@@ -3,15 +3,18 @@ package dev.packtable.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.RepositoryName;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which pool an imported or restored repository joins. */
+@Tag("both-formats")
 class ImportPoolTest extends TransferTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -92,7 +95,7 @@ class ImportPoolTest extends TransferTestBase {
     @Test
     void adoptedForkDoesNotDetermineThePoolOfItsSiblings() throws Exception {
         createFork("b/app", createSource("a/app", Map.of(MAIN, history.get(1))), Map.of(MAIN, history.get(2)));
-        cluster.getApi().createRepository(new RepositoryName("b/app"), null);
+        cluster.getApi().createRepository(new RepositoryName("b/app"), null, ObjectFormat.CREATION_FIELDS);
         cluster.run("import", sourceDirectory, "--adopt", "--only=b/app");
 
         cluster.run("import", sourceDirectory, "--only=a/app");

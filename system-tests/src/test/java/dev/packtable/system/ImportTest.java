@@ -18,9 +18,11 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Migration from a forge: its layouts, its failures, and catching up with it. */
+@Tag("both-formats")
 class ImportTest extends TransferTestBase {
     @Test
     void publishesNoRepositoryThatCannotBeReadBack() throws Exception {

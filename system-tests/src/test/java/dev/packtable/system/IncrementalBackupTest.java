@@ -9,9 +9,11 @@ import dev.packtable.store.RepositoryName;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The snapshots that {@code packtable backup create} derives from the previous one and the event feed. */
+@Tag("both-formats")
 class IncrementalBackupTest extends BackupTestBase {
     private static final RepositoryName FORK = new RepositoryName("b/app");
 

@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @ParameterizedClass(name = "{0}, compacted: {1}")
 @CsvSource({"V0, false", "V0, true", "V2, false", "V2, true"})
+@Tag("both-formats")
 class IsolationTest {
     private static final String PRIVATE_TEXT =
             HexFormat.of().formatHex(createRandomBlob(500).getContent());

@@ -12,9 +12,11 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every pack that {@code git index-pack --fix-thin} accepts. */
+@Tag("both-formats")
 class PackFormatTest extends ProtocolTestBase {
     @Test
     void acceptsThinPack() throws Exception {

@@ -12,9 +12,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The forms of {@code git push}. */
+@Tag("both-formats")
 class PushTest extends ProtocolTestBase {
     private final List<RawObject> history = createChain("main", 6);
 

@@ -1,5 +1,6 @@
 package dev.packtable.system;
 
+import dev.packtable.testkit.pack.PackEntry;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -7,7 +8,6 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectInserter;
 
 /** A Git object with any content, valid or not, and the objects that it names. */
 final class RawObject {
@@ -20,7 +20,7 @@ final class RawObject {
         this.type = type;
         this.content = content;
         this.references = references;
-        this.id = new ObjectInserter.Formatter().idFor(type, content).name();
+        this.id = PackEntry.hashObject(type, content).name();
     }
 
     /** Returns each object that {@code roots} reach, once. */

@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Import and restore of a history that exceeds the limits of one push. */
+@Tag("both-formats")
 class SplitTransferTest extends TransferTestBase {
     private static final int MAX_PACK_BYTES = 100_000;
 

@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import dev.packtable.store.RepositoryName;
+import dev.packtable.testkit.pack.ObjectFormat;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,8 +22,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Speaks smart HTTP directly, to send what stock git would not. */
 record WireClient(Frontend frontend, RepositoryName repository, Protocol protocol) {
@@ -37,9 +36,9 @@ record WireClient(Frontend frontend, RepositoryName repository, Protocol protoco
             if (pack.length == 0) {
                 return 0;
             }
-            MessageDigest digest = Constants.newMessageDigest();
-            digest.update(pack, 0, pack.length - OBJECT_ID_LENGTH);
-            assertThat(Arrays.copyOfRange(pack, pack.length - OBJECT_ID_LENGTH, pack.length))
+            MessageDigest digest = ObjectFormat.createDigest();
+            digest.update(pack, 0, pack.length - ObjectFormat.ID_LENGTH);
+            assertThat(Arrays.copyOfRange(pack, pack.length - ObjectFormat.ID_LENGTH, pack.length))
                     .as("pack trailer")
                     .isEqualTo(digest.digest());
             return ByteBuffer.wrap(pack).getInt(8);
@@ -63,7 +62,8 @@ record WireClient(Frontend frontend, RepositoryName repository, Protocol protoco
     /** Encodes the arguments of a v2 fetch command, of which the first is a want, for this client's protocol. */
     private String encodeFetch(List<String> arguments) {
         if (protocol == Protocol.V2) {
-            return encodeLine("command=fetch") + "0001" + encodeLines(arguments, ".*") + FLUSH;
+            return encodeLine("command=fetch") + encodeLine("object-format=" + ObjectFormat.NAME) + "0001"
+                    + encodeLines(arguments, ".*") + FLUSH;
         }
         String capabilities = arguments.stream()
                 .filter(argument -> argument.matches("include-tag|thin-pack|deepen-relative"))

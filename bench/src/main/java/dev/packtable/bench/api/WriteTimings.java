@@ -10,12 +10,12 @@ import static dev.packtable.bench.api.TimingTable.timeCommands;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.testkit.cluster.SshIdentity;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Times the endpoints that change repositories and SSH keys, and their listings. */
 record WriteTimings(ApiTestbed testbed) {

@@ -15,6 +15,7 @@ import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.client.RefusedException;
 import dev.packtable.testkit.client.Retry;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackOutput;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Progress;
@@ -32,7 +33,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** One repository with millions of refs, thousands of writers, and readers that follow its default branch. */

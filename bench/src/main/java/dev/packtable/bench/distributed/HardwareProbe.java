@@ -1,6 +1,7 @@
 package dev.packtable.bench.distributed;
 
 import dev.packtable.bench.result.HardwareCosts;
+import dev.packtable.testkit.pack.ObjectFormat;
 import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -18,7 +19,6 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.conscrypt.Conscrypt;
-import org.eclipse.jgit.lib.Constants;
 
 /** Measures the {@link HardwareCosts} of this machine in a few seconds. */
 final class HardwareProbe {
@@ -38,7 +38,7 @@ final class HardwareProbe {
 
     static HardwareCosts measureCosts(URI frontend) throws IOException {
         byte[] record = new byte[RECORD_BYTES];
-        MessageDigest digest = Constants.newMessageDigest();
+        MessageDigest digest = ObjectFormat.createDigest();
         return new HardwareCosts(
                 measureCpuNanos(() -> digest.update(record)) / RECORD_BYTES,
                 measureCipherNanos(record) / RECORD_BYTES,

@@ -12,7 +12,10 @@ import dev.packtable.bench.history.PlannedObject.DirectoryHistory;
 import dev.packtable.bench.history.PlannedObject.FileHistory;
 import dev.packtable.bench.history.PlannedObject.Tag;
 import dev.packtable.bench.history.PlannedObject.Tree;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackEntry;
+import dev.packtable.testkit.pack.TreeEntry;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +26,6 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.TreeFormatter;
 
 /** Gives each planned object its content, ID and pack entry. The newest version of a path is whole. */
 final class HistoryEncoder {
@@ -100,16 +100,16 @@ final class HistoryEncoder {
     }
 
     private static byte[] formatTree(Tree tree) {
-        TreeFormatter formatter = new TreeFormatter(tree.names.length * 64);
+        ByteArrayOutputStream content = new ByteArrayOutputStream(tree.names.length * 64);
         for (int i = 0; i < tree.names.length; i++) {
-            byte[] name = tree.names[i].getBytes(US_ASCII);
+            String name = tree.names[i];
             if (tree.children[i] instanceof Tree subtree) {
-                formatter.append(name, 0, name.length - 1, FileMode.TREE, subtree.getId());
+                TreeEntry.append(content, TreeEntry.TREE_MODE, name.substring(0, name.length() - 1), subtree.getId());
             } else {
-                formatter.append(name, FileMode.REGULAR_FILE, tree.children[i].getId());
+                TreeEntry.append(content, TreeEntry.FILE_MODE, name, tree.children[i].getId());
             }
         }
-        return formatter.toByteArray();
+        return content.toByteArray();
     }
 
     private static byte[] formatTag(Tag tag) {

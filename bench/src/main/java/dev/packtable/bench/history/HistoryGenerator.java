@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import dev.packtable.bench.history.PlannedObject.Blob;
 import dev.packtable.bench.history.PlannedObject.Tree;
+import dev.packtable.testkit.pack.ObjectFormat;
 import dev.packtable.testkit.pack.PackOutput;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -19,8 +20,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.internal.storage.file.BasePackIndexWriter;
-import org.eclipse.jgit.transport.PackedObjectInfo;
 
 /** Writes a generated history as a bare repository with one pack. Needs about 700 bytes of heap per object. */
 public final class HistoryGenerator {
@@ -36,14 +35,19 @@ public final class HistoryGenerator {
         long packBytes = writePack(Files.createDirectories(gitDirectory.resolve("objects/pack")), plan);
         Files.createDirectories(gitDirectory.resolve("refs"));
         Files.writeString(gitDirectory.resolve("packed-refs"), formatPackedRefs(plan));
-        Files.writeString(gitDirectory.resolve("config"), "[core]\n\trepositoryformatversion = 0\n\tbare = true\n");
+        Files.writeString(
+                gitDirectory.resolve("config"),
+                "[core]\n\tbare = true\n\trepositoryformatversion = "
+                        + (ObjectFormat.IS_SHA_1
+                                ? "0\n"
+                                : "1\n[extensions]\n\tobjectformat = " + ObjectFormat.NAME + "\n"));
         Files.writeString(gitDirectory.resolve("HEAD"), "ref: refs/heads/main\n");
         return new Summary(plan.objectCount, plan.commits.size(), plan.branches.size() + plan.tags.size(), packBytes);
     }
 
     private static long writePack(Path packDirectory, HistoryPlan plan) throws IOException {
         Path temporaryPack = packDirectory.resolve("tmp_pack");
-        List<PackedObjectInfo> indexEntries = new ArrayList<>(plan.objectCount);
+        List<PackIndexWriter.Entry> indexEntries = new ArrayList<>(plan.objectCount);
         byte[] trailer;
         try (OutputStream file = new BufferedOutputStream(Files.newOutputStream(temporaryPack), 1 << 20)) {
             PackOutput pack = new PackOutput(file, plan.objectCount);
@@ -53,10 +57,7 @@ public final class HistoryGenerator {
             trailer = pack.writeTrailer();
         }
         String name = "pack-" + HexFormat.of().formatHex(trailer);
-        try (OutputStream file = Files.newOutputStream(packDirectory.resolve(name + ".idx"))) {
-            BasePackIndexWriter.createVersion(file, 2)
-                    .write(indexEntries.parallelStream().sorted().toList(), trailer);
-        }
+        PackIndexWriter.writeIndex(packDirectory.resolve(name + ".idx"), indexEntries, trailer);
         return Files.size(Files.move(temporaryPack, packDirectory.resolve(name + ".pack")));
     }
 
@@ -87,7 +88,7 @@ public final class HistoryGenerator {
         }
     }
 
-    private static void writeObject(PackOutput pack, PlannedObject object, List<PackedObjectInfo> indexEntries)
+    private static void writeObject(PackOutput pack, PlannedObject object, List<PackIndexWriter.Entry> indexEntries)
             throws IOException {
         if (object.packOffset != 0) {
             return;
@@ -102,10 +103,7 @@ public final class HistoryGenerator {
         } else {
             pack.writeOffsetDelta(object.getEntry(), base.packOffset);
         }
-        PackedObjectInfo indexEntry = new PackedObjectInfo(object.getId());
-        indexEntry.setOffset(object.packOffset);
-        indexEntry.setCRC(pack.getLastEntryCrc());
-        indexEntries.add(indexEntry);
+        indexEntries.add(new PackIndexWriter.Entry(object.getId(), object.packOffset, pack.getLastEntryCrc()));
     }
 
     private static String formatPackedRefs(HistoryPlan plan) {

@@ -2,11 +2,11 @@ package dev.packtable.bench.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** A node of the planned object graph, compared by identity. Encoding fills in its pack entry. */

@@ -2,11 +2,11 @@ package dev.packtable.bench.history;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.packtable.testkit.pack.ObjectId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Produces text that compresses and deltifies about as C source code and commit messages do. */
 public final class SourceText {

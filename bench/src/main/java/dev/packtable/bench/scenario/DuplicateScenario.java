@@ -15,6 +15,7 @@ import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.client.Retry;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
@@ -26,8 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
+import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.CommitBuilder;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -180,27 +181,28 @@ final class DuplicateScenario {
 
     /** Gives every commit after {@code staleTip} a new ID and its old tree, as a rebase does, and returns the new tip. */
     private ObjectId rewriteCommits(ObjectId staleTip) throws IOException {
-        Map<ObjectId, ObjectId> newIds = new HashMap<>();
+        Map<String, AnyObjectId> newIds = new HashMap<>();
         try (FileRepository repository = new FileRepository(gitDirectory.toFile());
                 ObjectInserter inserter = repository.getObjectDatabase().newPackInserter();
                 RevWalk walk = new RevWalk(repository)) {
             for (String line : git.run("rev-list", "--topo-order", "--reverse", staleTip.name() + "..HEAD")
                     .lines()
                     .toList()) {
-                RevCommit commit = walk.parseCommit(ObjectId.fromString(line));
+                RevCommit commit = walk.parseCommit(repository.resolve(line));
                 CommitBuilder builder = new CommitBuilder();
                 builder.setTreeId(commit.getTree());
                 builder.setParentIds(Stream.of(commit.getParents())
-                        .map(parent -> newIds.getOrDefault(parent, parent))
+                        .map(parent -> newIds.getOrDefault(parent.name(), parent))
                         .toList());
                 builder.setAuthor(commit.getCommitterIdent());
                 builder.setCommitter(commit.getCommitterIdent());
                 builder.setMessage(commit.getFullMessage() + "\nRebased from " + line + "\n");
-                newIds.put(commit, inserter.insert(builder));
+                newIds.put(line, inserter.insert(builder));
             }
             inserter.flush();
         }
         testbed.getReport().addNote("the rebased push has " + newIds.size() + " new commits");
-        return requireNonNull(newIds.get(history.getTip()));
+        return ObjectId.fromString(
+                requireNonNull(newIds.get(history.getTip().name())).name());
     }
 }

@@ -17,6 +17,7 @@ import dev.packtable.bench.workload.RequestKind;
 import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackOutput;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Timing;
@@ -26,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Creating repositories: by import and by fork. */
 record ImportScenarios(Testbed testbed) {

@@ -12,6 +12,7 @@ import dev.packtable.bench.workload.PackVerifier;
 import dev.packtable.testkit.client.Endpoint;
 import dev.packtable.testkit.client.WrongAnswerException;
 import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Scenarios whose client is the {@code git} program itself. */
 record StockClientScenarios(Testbed testbed) {

@@ -2,6 +2,7 @@ package dev.packtable.bench.testbed;
 
 import dev.packtable.bench.history.HistoryGenerator;
 import dev.packtable.bench.workload.BaseHistory;
+import dev.packtable.testkit.pack.ObjectFormat;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
@@ -40,7 +41,8 @@ public final class BaseHistories {
 
     public BaseHistory loadGeneratedHistory(int objectCount, long seed) throws IOException {
         return loadHistory(
-                "generated-" + objectCount + "-" + seed, path -> generateRepository(path, objectCount, seed));
+                "generated-" + objectCount + "-" + seed + (ObjectFormat.IS_SHA_1 ? "" : "-" + ObjectFormat.NAME),
+                path -> generateRepository(path, objectCount, seed));
     }
 
     private static void generateRepository(Path gitDirectory, int objectCount, long seed) throws IOException {

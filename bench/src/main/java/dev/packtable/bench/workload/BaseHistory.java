@@ -3,10 +3,13 @@ package dev.packtable.bench.workload;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.bench.host.GitServer;
 import dev.packtable.testkit.client.RefUpdate;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.internal.storage.file.PackIndex;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The imported history that all members of a pool share.
@@ -53,7 +54,7 @@ public record BaseHistory(
                 git.run("symbolic-ref", "HEAD").strip(),
                 recentCommits,
                 expected,
-                Snapshot.loadSnapshot(gitDirectory, recentCommits.getFirst()));
+                Snapshot.loadSnapshot(git, recentCommits.getFirst()));
     }
 
     public static Map<String, ObjectId> readRefs(Subprocess git) throws IOException {
@@ -68,11 +69,13 @@ public record BaseHistory(
     }
 
     public long readObjectCount() throws IOException {
-        return PackIndex.open(findPackFile("*.idx").toFile()).getObjectCount();
+        try (InputStream pack = Files.newInputStream(findPackFile())) {
+            return ByteBuffer.wrap(pack.readNBytes(12)).getInt(8);
+        }
     }
 
-    private Path findPackFile(String glob) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(gitDirectory.resolve("objects/pack"), glob)) {
+    private Path findPackFile() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(gitDirectory.resolve("objects/pack"), "*.pack")) {
             return files.iterator().next();
         }
     }
@@ -86,7 +89,7 @@ public record BaseHistory(
         List<RefUpdate> updates = refs.entrySet().stream()
                 .map(ref -> new RefUpdate(ref.getKey(), ObjectId.zeroId(), ref.getValue()))
                 .toList();
-        server.pushPackFile(repository, updates, findPackFile("*.pack"));
+        server.pushPackFile(repository, updates, findPackFile());
     }
 
     private static ExpectedObjects loadExpectedObjects(Subprocess git, Path cacheFile) {

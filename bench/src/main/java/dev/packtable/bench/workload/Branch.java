@@ -9,6 +9,7 @@ import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.client.RefusedException;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackEntry;
 import dev.packtable.testkit.pack.PackOutput;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -31,7 +32,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

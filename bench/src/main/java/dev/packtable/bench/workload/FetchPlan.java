@@ -3,11 +3,11 @@ package dev.packtable.bench.workload;
 import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.ReceivedPack;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.Collection;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** What a fetch sends, and the objects that it must receive. */

@@ -11,6 +11,7 @@ import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.ReceivedPack;
 import dev.packtable.testkit.client.Retry;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
@@ -23,7 +24,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** The clients of one repository: its base history plus the branches that they push to. Thread-safe. */
 public final class HostedRepository {

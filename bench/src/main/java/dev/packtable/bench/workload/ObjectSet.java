@@ -1,21 +1,15 @@
 package dev.packtable.bench.workload;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import org.eclipse.jgit.lib.AnyObjectId;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** A summary of a set of object IDs that ignores order. The summaries of disjoint sets add up. */
 public record ObjectSet(int count, long checksum) {
     public static final ObjectSet EMPTY = new ObjectSet(0, 0);
 
-    public static ObjectSet of(AnyObjectId id) {
-        ByteBuffer raw = ByteBuffer.allocate(OBJECT_ID_LENGTH);
-        id.copyRawTo(raw);
-        return new ObjectSet(1, raw.getLong(0));
+    public static ObjectSet of(ObjectId id) {
+        return new ObjectSet(1, id.getPrefix());
     }
 
     /** Summarizes the output of {@code git rev-list --objects} with {@code arguments}. */

@@ -7,12 +7,12 @@ import dev.packtable.bench.host.GitServer;
 import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.ReceivedPack;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * An answer about a repository that another process pushes to. {@link PushLog#checkObservation} checks it.

@@ -6,10 +6,10 @@ import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.client.RefusedException;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** A ref that only one client creates, moves and deletes. The zero ID means that it is absent. Not thread-safe. */

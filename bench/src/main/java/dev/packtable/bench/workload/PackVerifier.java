@@ -1,8 +1,11 @@
 package dev.packtable.bench.workload;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.packtable.bench.host.GitServer;
 import dev.packtable.bench.host.StockGitHost;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.ByteArrayOutputStream;
@@ -12,10 +15,9 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
-import org.eclipse.jgit.internal.storage.file.PackIndex;
 
 /** Fetches a sample pack, runs {@code git index-pack --strict} on it, and compares its object IDs with the model's. */
 public record PackVerifier(Subprocess stockGit, Path scratchDirectory) {
@@ -56,7 +58,9 @@ public record PackVerifier(Subprocess stockGit, Path scratchDirectory) {
             indexPack.run(packFile);
         }
         ObjectSet received = summarizeFirstObjects(
-                packFile.resolveSibling("pack-sample.idx"), sample.expected().count());
+                git,
+                packFile.resolveSibling("pack-sample.idx"),
+                sample.expected().count());
         WrongAnswerException.checkEqual(
                 kind.getLabel() + " of " + repository.getName() + " from " + server.getName(),
                 sample.expected(),
@@ -65,15 +69,15 @@ public record PackVerifier(Subprocess stockGit, Path scratchDirectory) {
     }
 
     /** Leaves out the bases that index-pack appends to a thin pack. The count was checked against the pack header. */
-    private static ObjectSet summarizeFirstObjects(Path indexFile, int objectCount) throws IOException {
-        PackIndex index = PackIndex.open(indexFile.toFile());
-        long lastOffset = StreamSupport.stream(index.spliterator(), false)
-                .mapToLong(PackIndex.MutableEntry::getOffset)
-                .sorted()
-                .toArray()[objectCount - 1];
-        return StreamSupport.stream(index.spliterator(), false)
-                .filter(entry -> entry.getOffset() <= lastOffset)
-                .map(entry -> ObjectSet.of(entry.toObjectId()))
+    private static ObjectSet summarizeFirstObjects(Subprocess git, Path indexFile, int objectCount) throws IOException {
+        // Each line has an offset, an ID and a CRC.
+        return new String(git.withArguments("show-index").runWithInput(Files.readAllBytes(indexFile)), US_ASCII)
+                .lines()
+                .map(line -> line.split(" ", 3))
+                .map(fields -> Map.entry(Long.parseLong(fields[0]), ObjectSet.of(ObjectId.fromString(fields[1]))))
+                .sorted(Map.Entry.comparingByKey())
+                .limit(objectCount)
+                .map(Map.Entry::getValue)
                 .reduce(ObjectSet.EMPTY, ObjectSet::plus);
     }
 }

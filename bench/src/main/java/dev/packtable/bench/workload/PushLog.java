@@ -1,11 +1,11 @@
 package dev.packtable.bench.workload;
 
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The pushes of the one process that writes to a repository, against which the {@link Observation}s of other processes

@@ -6,17 +6,17 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.bench.history.SourceText;
 import dev.packtable.testkit.client.GitClient;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackEntry;
 import dev.packtable.testkit.pack.PackOutput;
+import dev.packtable.testkit.pack.TreeEntry;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.TreeFormatter;
 
 /** A client that pushes commits of 1 to 10 new random files to a branch of its own. Not thread-safe. */
 public final class RandomFileWriter {
@@ -45,12 +45,12 @@ public final class RandomFileWriter {
             return;
         }
         List<PackEntry> entries = new ArrayList<>();
-        TreeFormatter tree = new TreeFormatter();
+        ByteArrayOutputStream tree = new ByteArrayOutputStream();
         for (int fileCount = 1 + random.nextInt(MAX_FILES_PER_COMMIT); entries.size() < fileCount; ) {
             byte[] content = new byte[fileBytes];
             random.nextBytes(content);
             PackEntry blob = PackEntry.encodeUncompressed(OBJ_BLOB, content);
-            tree.append("file-" + entries.size(), FileMode.REGULAR_FILE, blob.id());
+            TreeEntry.append(tree, TreeEntry.FILE_MODE, "file-" + entries.size(), blob.id());
             entries.add(blob);
         }
         entries.addFirst(PackEntry.encodeUncompressed(OBJ_TREE, tree.toByteArray()));

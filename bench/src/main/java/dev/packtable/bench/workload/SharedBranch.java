@@ -6,6 +6,7 @@ import dev.packtable.bench.workload.Request.Transfer;
 import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.client.ReceivedPack;
 import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

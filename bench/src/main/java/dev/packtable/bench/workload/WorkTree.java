@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.packtable.bench.history.SourceText;
 import dev.packtable.bench.workload.Snapshot.Directory;
 import dev.packtable.bench.workload.Snapshot.Node;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackEntry;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** The edits of one branch on top of a snapshot. A branch works in a few directories of its own. Not thread-safe. */
 final class WorkTree {

@@ -2,6 +2,7 @@ package dev.packtable.bench.workload;
 
 import dev.packtable.bench.host.GitServer;
 import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,7 +16,6 @@ import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jgit.http.server.GitServlet;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.RefUpdate;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.transport.ReceiveCommand;
@@ -65,7 +65,7 @@ final class TestGitServer implements GitServer, AutoCloseable {
     }
 
     ObjectId resolveRevision(String revision) throws IOException {
-        return repository.resolve(revision);
+        return ObjectId.fromString(repository.resolve(revision).name());
     }
 
     void setRef(String name, String revision) throws IOException {

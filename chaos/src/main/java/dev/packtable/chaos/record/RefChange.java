@@ -1,11 +1,12 @@
 package dev.packtable.chaos.record;
 
+import dev.packtable.testkit.pack.ObjectId;
 import java.util.Map;
 
 /** A compare-and-swap of one ref. IDs are hexadecimal. */
 public record RefChange(String name, String oldId, String newId) {
     /** The value of an absent ref. */
-    public static final String ZERO_ID = "0".repeat(40);
+    public static final String ZERO_ID = ObjectId.zeroId().name();
 
     /** A repository with this branch hides it before it is forked. */
     public static final String HIDDEN_BRANCH = "refs/heads/hidden";

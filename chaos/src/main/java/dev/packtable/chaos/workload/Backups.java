@@ -6,6 +6,7 @@ import dev.packtable.chaos.record.Response;
 import dev.packtable.testkit.client.Endpoint;
 import dev.packtable.testkit.client.GitClient;
 import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Takes snapshots of a cluster into one backup directory, and restores them into new clusters. Not thread-safe. */
 public final class Backups {

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Changes the refs of one new repository through all front ends, so often that its merges of the overlay overlap. The repository has

@@ -6,6 +6,7 @@ import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.util.Collections;
@@ -17,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** One action of one client on one repository, based on refs that the client has just listed. Not thread-safe. */
 final class ClientRound {

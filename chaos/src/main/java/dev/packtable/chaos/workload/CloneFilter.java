@@ -4,12 +4,12 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.pack.ObjectId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** A filter of {@code git clone}, and the objects of {@link GeneratedCommit}s that pass it. */
 enum CloneFilter {

@@ -25,7 +25,7 @@ final class ErrorClassifier {
             createRule("fatal: no matching remote head", Outcome.NO_REFS),
             createRule("it has changed|is not at old_id|refname conflict|already exists|stale info", Outcome.CONFLICT),
             createRule(
-                    "not our ref|missing necessary objects|unresolved deltas: base|'\\p{XDigit}{40}' not found",
+                    "not our ref|missing necessary objects|unresolved deltas: base|'\\p{XDigit}{40,}' not found",
                     Outcome.UNREACHABLE),
             createRule("non-fast-forward", Outcome.NON_FAST_FORWARD));
 

@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.chaos.record.RefChange;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,9 +19,6 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.CommitBuilder;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.PersonIdent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,17 +137,11 @@ public final class GeneratedCommit {
     }
 
     static RawObject encodeCommit(RawObject tree, List<String> parentIds, Instant time) {
-        PersonIdent author = new PersonIdent("Chaos", "chaos@example.com", time, ZoneOffset.UTC);
-        CommitBuilder builder = new CommitBuilder();
-        builder.setTreeId(tree.id);
-        builder.setAuthor(author);
-        builder.setCommitter(author);
-        builder.setParentIds(parentIds.stream().map(ObjectId::fromString).toList());
-        try {
-            return new RawObject(OBJ_COMMIT, builder.build());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        String identity = "Chaos <chaos@example.com> " + time.getEpochSecond() + " +0000";
+        String parents = parentIds.stream().map(id -> "parent " + id + "\n").collect(Collectors.joining());
+        String content =
+                "tree " + tree.id.name() + "\n" + parents + "author " + identity + "\ncommitter " + identity + "\n\n";
+        return new RawObject(OBJ_COMMIT, content.getBytes(US_ASCII));
     }
 
     private static String generatePath(RandomGenerator random) {

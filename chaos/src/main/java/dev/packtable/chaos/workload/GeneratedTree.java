@@ -3,6 +3,8 @@ package dev.packtable.chaos.workload;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.testkit.pack.TreeEntry;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,8 +13,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.TreeFormatter;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of a {@link GeneratedCommit}. Immutable, so commits share the directories that they do not change. */
@@ -27,9 +27,10 @@ final class GeneratedTree {
     private GeneratedTree(SortedMap<String, GeneratedTree> directories, SortedMap<String, RawObject> files) {
         this.directories = Collections.unmodifiableSortedMap(directories);
         this.files = Collections.unmodifiableSortedMap(files);
-        TreeFormatter entries = new TreeFormatter();
-        directories.forEach((name, directory) -> entries.append(name, FileMode.TREE, directory.object.id));
-        files.forEach((name, blob) -> entries.append(name, FileMode.REGULAR_FILE, blob.id));
+        ByteArrayOutputStream entries = new ByteArrayOutputStream();
+        directories.forEach(
+                (name, directory) -> TreeEntry.append(entries, TreeEntry.TREE_MODE, name, directory.object.id));
+        files.forEach((name, blob) -> TreeEntry.append(entries, TreeEntry.FILE_MODE, name, blob.id));
         object = new RawObject(OBJ_TREE, entries.toByteArray());
     }
 

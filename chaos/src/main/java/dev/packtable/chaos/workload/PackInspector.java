@@ -1,11 +1,12 @@
 package dev.packtable.chaos.workload;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
 import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.pack.ObjectFormat;
+import dev.packtable.testkit.pack.ObjectId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.stream.Collectors;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import org.eclipse.jgit.internal.storage.pack.BinaryDelta;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes every object of a received pack, and checks that the pack has what its wants reach and nothing else. */
@@ -96,7 +96,7 @@ final class PackInspector {
         }
         wholeObjects.forEach(this::addObject);
         localObjects.forEach((id, object) -> resolveDeltas(object, deltasByBaseId.remove(id)));
-        if (receivedObjects.size() != objectCount || pack.remaining() != OBJECT_ID_LENGTH) {
+        if (receivedObjects.size() != objectCount || pack.remaining() != ObjectFormat.ID_LENGTH) {
             throw new DataFormatException(objectCount + " entries resolve to " + receivedObjects.size()
                     + " distinct objects, and " + pack.remaining() + " bytes follow them");
         }
@@ -117,7 +117,7 @@ final class PackInspector {
                         .computeIfAbsent(offset - readDistance(), _ -> new ArrayList<>())
                         .add(new Delta(offset, inflateData(size)));
             case OBJ_REF_DELTA -> {
-                byte[] baseId = new byte[OBJECT_ID_LENGTH];
+                byte[] baseId = new byte[ObjectFormat.ID_LENGTH];
                 pack.get(baseId);
                 deltasByBaseId
                         .computeIfAbsent(ObjectId.fromRaw(baseId), _ -> new ArrayList<>())

@@ -7,6 +7,7 @@ import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.testkit.pack.PackEntry;
 import dev.packtable.testkit.pack.PackOutput;
+import dev.packtable.testkit.pack.TreeEntry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,8 +21,6 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.TreeFormatter;
 
 /**
  * An atomic push of one or more refs.
@@ -85,10 +84,10 @@ record Push(
     /** Creates the push of a root commit with {@code blobCount} incompressible blobs to a new ref. */
     static Push ofBlobs(String refName, int blobCount, int blobBytes, RandomGenerator random) {
         List<RawObject> objects = new ArrayList<>();
-        TreeFormatter entries = new TreeFormatter();
+        ByteArrayOutputStream entries = new ByteArrayOutputStream();
         for (int index = 0; index < blobCount; index++) {
             objects.add(new RawObject(OBJ_BLOB, GeneratedCommit.generateBinary(blobBytes, random)));
-            entries.append(HexFormat.of().toHexDigits(index), FileMode.REGULAR_FILE, objects.getLast().id);
+            TreeEntry.append(entries, TreeEntry.FILE_MODE, HexFormat.of().toHexDigits(index), objects.getLast().id);
         }
         objects.add(new RawObject(OBJ_TREE, entries.toByteArray()));
         objects.add(GeneratedCommit.encodeCommit(objects.getLast(), List.of(), GeneratedCommit.NONE.time));

@@ -1,15 +1,13 @@
 package dev.packtable.chaos.workload;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
-import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.pack.PackEntry;
-import java.util.ArrayList;
+import dev.packtable.testkit.pack.TreeEntry;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 
 /** A Git object with its content. */
 final class RawObject {
@@ -24,21 +22,17 @@ final class RawObject {
     }
 
     List<ObjectId> listReferences(boolean includesParents) {
-        List<ObjectId> references = new ArrayList<>();
-        if (type == OBJ_COMMIT) {
-            RevCommit commit = RevCommit.parse(content);
-            references.add(commit.getTree());
-            if (includesParents) {
-                references.addAll(List.of(commit.getParents()));
-            }
-        } else if (type == OBJ_TAG) {
-            references.add(ObjectId.fromString(content, "object ".length()));
-        } else if (type == OBJ_TREE) {
-            CanonicalTreeParser parser = new CanonicalTreeParser();
-            for (parser.reset(content); !parser.eof(); parser.next(1)) {
-                references.add(parser.getEntryObjectId());
-            }
+        if (type == OBJ_TREE) {
+            return TreeEntry.parseAll(content).stream().map(TreeEntry::id).toList();
         }
-        return references;
+        return type == OBJ_BLOB
+                ? List.of()
+                : new String(content, ISO_8859_1)
+                        .lines()
+                        .takeWhile(line -> line.startsWith("tree ")
+                                || line.startsWith("object ")
+                                || (includesParents && line.startsWith("parent ")))
+                        .map(line -> ObjectId.fromString(line.substring(line.indexOf(' ') + 1)))
+                        .toList();
     }
 }

@@ -19,6 +19,8 @@ import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.client.RefusedException;
 import dev.packtable.testkit.client.WrongAnswerException;
 import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.pack.ObjectFormat;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Parallel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,7 +38,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one front end, and records each in the history. Thread-safe. No method retries. */
@@ -93,7 +94,9 @@ final class RecordingClient {
     }
 
     Response createRepository(String name) {
-        return recordRest(new Request.CreateRepository(name), () -> postRepository(JSON.createObjectNode(), name));
+        return recordRest(
+                new Request.CreateRepository(name),
+                () -> postRepository(JSON.valueToTree(ObjectFormat.CREATION_FIELDS), name));
     }
 
     Response forkRepository(String source, String name) {

@@ -7,6 +7,7 @@ import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
 import dev.packtable.testkit.cluster.SshIdentity;
+import dev.packtable.testkit.pack.ObjectId;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** One clone by the {@code git} on the PATH, with {@code transfer.fsckObjects}, and later requests from it. Not thread-safe. */

@@ -4,10 +4,10 @@ import static dev.packtable.chaos.workload.WorkloadState.MAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.chaos.record.Outcome;
+import dev.packtable.testkit.pack.ObjectId;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
 class CloneFilterTest {

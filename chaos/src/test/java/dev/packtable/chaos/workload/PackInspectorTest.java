@@ -5,12 +5,12 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.workload.GeneratedCommit.NewObject;
+import dev.packtable.testkit.pack.ObjectId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
 class PackInspectorTest {

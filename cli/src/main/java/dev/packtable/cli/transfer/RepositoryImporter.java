@@ -141,10 +141,12 @@ public final class RepositoryImporter {
             throws IOException, InterruptedException {
         String id = source.id();
         RepositoryName name = new RepositoryName(getStagingPrefix(source) + UUID.randomUUID());
-        Map<String, Object> fields = new HashMap<>(ApiClient.formatCreationFields(format));
+        Map<String, Object> fields = new HashMap<>();
         if (target != null) {
             // The default branch cannot be deleted, and the fork may have to lose any branch that it inherits.
             fields.putAll(DefaultBranch.createPlaceholder().toFields());
+        } else {
+            fields.putAll(ApiClient.formatCreationFields(format));
         }
         if (id != null) {
             fields.put("id", id);

@@ -38,6 +38,7 @@ final class FormatHints {
     private static final ByteString ANNOUNCED = ByteString.copyFromUtf8("announced");
 
     private static final Duration EPOCH_READ_TIMEOUT = Duration.ofMillis(50);
+    private static final Duration MAX_HINT_AGE = Duration.ofMinutes(10);
 
     private final MetadataTable metadata;
     private final SharedCache cache;
@@ -67,7 +68,9 @@ final class FormatHints {
         if (epoch == null || name.isStaging()) {
             return reader.get().orElse(ObjectFormat.SHA_1);
         }
-        long maxAgeNanos = TimeUnit.SECONDS.toNanos(runtime.getThreshold(Threshold.NAME_HISTORY_SECONDS)) / 2;
+        long maxAgeNanos = Math.min(
+                MAX_HINT_AGE.toNanos(),
+                TimeUnit.SECONDS.toNanos(runtime.getThreshold(Threshold.NAME_HISTORY_SECONDS)) / 2);
         HintKey key = new HintKey(name, epoch.version(), deletionFence);
         Hint hint = cache.getIfPresent(key);
         long nowNanos = runtime.getMonotonicNanos();

@@ -2,6 +2,8 @@ package dev.packtable.testkit.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.packtable.testkit.pack.ObjectFormat;
+import dev.packtable.testkit.pack.ObjectId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -26,8 +28,6 @@ import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.io.IOCallback;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GitClient implements Closeable {
     private static final String AGENT = "git/packtable-bench";
-    private static final String PUSH_CAPABILITIES = "report-status side-band-64k quiet agent=" + AGENT;
+    private static final String PUSH_CAPABILITIES =
+            "report-status side-band-64k quiet object-format=" + ObjectFormat.NAME + " agent=" + AGENT;
     private static final Map<String, String> V2_HEADERS =
             Map.of("User-Agent", AGENT, "Accept-Encoding", "gzip", "Git-Protocol", "version=2");
     private static final Map<String, String> V0_HEADERS = Map.of("User-Agent", AGENT, "Accept-Encoding", "gzip");
@@ -48,7 +49,7 @@ public final class GitClient implements Closeable {
     private static final ContentType RECEIVE_PACK_REQUEST =
             ContentType.create("application/x-git-receive-pack-request");
     private static final int MAX_UNCOMPRESSED_REQUEST_BYTES = 1024;
-    private static final int HEX_LENGTH = Constants.OBJECT_ID_STRING_LENGTH;
+    private static final int HEX_LENGTH = 2 * ObjectFormat.ID_LENGTH;
 
     private final HttpConnection connection;
     private final String path;
@@ -208,6 +209,7 @@ public final class GitClient implements Closeable {
         PacketLineOut packets = new PacketLineOut(request);
         packets.writeString("command=" + command + "\n");
         packets.writeString("agent=" + AGENT);
+        packets.writeString("object-format=" + ObjectFormat.NAME);
         packets.writeDelim();
         for (String argument : arguments) {
             packets.writeString(argument + "\n");

@@ -31,7 +31,7 @@ public record ReceivedPack(int objectCount, long byteCount, long firstByteNanos)
                 verifier.addData(data);
             }
             if (header.hasRemaining() || !verifier.isTrailerCorrect()) {
-                throw new WrongAnswerException("the trailer of a pack of " + byteCount + " bytes is not its SHA-1");
+                throw new WrongAnswerException("the trailer of a pack of " + byteCount + " bytes is not its checksum");
             }
             return new ReceivedPack(header.getInt(8), byteCount, firstByteNanos);
         }

@@ -1,7 +1,6 @@
 package dev.packtable.testkit.client;
 
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
-
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
@@ -12,10 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.eclipse.jgit.lib.Constants;
 
 /**
- * Checks that a pack ends with its SHA-1. While the clients have idle cores, a large pack is hashed on a second thread,
+ * Checks that a pack ends with its checksum. While the clients have idle cores, a large pack is hashed on a second thread,
  * because one thread that both receives and hashes is slower than the servers. Not thread-safe.
  */
 final class TrailerVerifier implements AutoCloseable {
@@ -25,10 +23,10 @@ final class TrailerVerifier implements AutoCloseable {
 
     private final boolean hasIdleCore =
             OPEN_COUNT.incrementAndGet() < Runtime.getRuntime().availableProcessors();
-    private final MessageDigest digest = Constants.newMessageDigest();
+    private final MessageDigest digest = ObjectFormat.createDigest();
 
-    /** The last 20 bytes so far are withheld from the digest, since they may be the trailer. */
-    private final ByteBuffer withheld = ByteBuffer.allocate(2 * OBJECT_ID_LENGTH);
+    /** The last bytes so far are withheld from the digest, since they may be the trailer. */
+    private final ByteBuffer withheld = ByteBuffer.allocate(2 * ObjectFormat.ID_LENGTH);
 
     private final ExecutorService hashingThread = Executors.newFixedThreadPool(1);
     private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
@@ -70,7 +68,7 @@ final class TrailerVerifier implements AutoCloseable {
     }
 
     private void hashData(ByteBuffer data) {
-        if (data.remaining() >= OBJECT_ID_LENGTH) {
+        if (data.remaining() >= ObjectFormat.ID_LENGTH) {
             digest.update(withheld.flip());
             withheld.clear();
             hashAllButTrailer(data);
@@ -81,7 +79,7 @@ final class TrailerVerifier implements AutoCloseable {
 
     private void hashAllButTrailer(ByteBuffer data) {
         int end = data.limit();
-        digest.update(data.limit(Math.max(data.position(), end - OBJECT_ID_LENGTH)));
+        digest.update(data.limit(Math.max(data.position(), end - ObjectFormat.ID_LENGTH)));
         data.limit(end);
     }
 }

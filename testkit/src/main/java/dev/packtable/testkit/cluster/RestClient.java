@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.testkit.client.Endpoint;
 import dev.packtable.testkit.client.HttpConnection;
 import dev.packtable.testkit.client.RefusedException;
+import dev.packtable.testkit.pack.ObjectFormat;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.hc.core5.http.ContentType;
@@ -24,7 +26,9 @@ public record RestClient(Endpoint endpoint) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     public void createRepository(String name) throws IOException {
-        sendRequest("POST", REPOSITORIES, Map.of("name", name));
+        Map<String, String> fields = new HashMap<>(ObjectFormat.CREATION_FIELDS);
+        fields.put("name", name);
+        sendRequest("POST", REPOSITORIES, fields);
     }
 
     public void forkRepository(String parent, String name) throws IOException {

@@ -1,7 +1,6 @@
 package dev.packtable.testkit.pack;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.Deflater;
 import org.eclipse.jgit.internal.storage.pack.DeltaIndex;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * An object, hashed and deflated for a pack. The factories are thread-safe.
@@ -40,7 +38,7 @@ public record PackEntry(ObjectId id, int type, boolean isDelta, int inflatedSize
 
     /** Encodes a delta against {@code base} if that saves half of the size, which is the rule of git pack-objects. */
     public static PackEntry encodeAgainst(int type, byte[] content, byte[] base) {
-        int maxDeltaSize = content.length / 2 - OBJECT_ID_LENGTH;
+        int maxDeltaSize = content.length / 2 - ObjectFormat.ID_LENGTH;
         ByteArrayOutputStream delta = new ByteArrayOutputStream();
         try {
             if (maxDeltaSize <= 0 || !new DeltaIndex(base).encode(delta, content, maxDeltaSize)) {
@@ -53,7 +51,7 @@ public record PackEntry(ObjectId id, int type, boolean isDelta, int inflatedSize
     }
 
     public static ObjectId hashObject(int type, byte[] content) {
-        MessageDigest digest = Constants.newMessageDigest();
+        MessageDigest digest = ObjectFormat.createDigest();
         digest.update((Constants.typeString(type) + " " + content.length + "\0").getBytes(US_ASCII));
         return ObjectId.fromRaw(digest.digest(content));
     }

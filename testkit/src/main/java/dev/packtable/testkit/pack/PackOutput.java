@@ -11,13 +11,12 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Writes one version 2 pack to a stream. Not thread-safe. */
 public final class PackOutput {
     private final OutputStream output;
-    private final MessageDigest digest = Constants.newMessageDigest();
-    private final ByteBuffer header = ByteBuffer.allocate(32);
+    private final MessageDigest digest = ObjectFormat.createDigest();
+    private final ByteBuffer header = ByteBuffer.allocate(64);
     private final CRC32 crc = new CRC32();
     private long offset;
 
