@@ -270,6 +270,10 @@ final class Simulation {
                     "%s failed %d times without a fault",
                     operation.getLabel(),
                     attemptCount);
+            if (checker.hasFewNumbers()) {
+                // The renewal of an exhausted pool waits for the lease of a crashed process to expire.
+                scheduler.sleep(Duration.ofSeconds(1));
+            }
         }
     }
 
