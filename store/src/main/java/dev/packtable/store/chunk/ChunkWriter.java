@@ -63,19 +63,28 @@ public final class ChunkWriter {
             return writeCell(row, chunk);
         }
         runtime.recordPath(RarePath.CHUNK_REUSED);
-        reusedKeys.add(reusable);
-        reusedBytes += chunk.length;
+        return reuseChunk(new ChunkAddress.Stored(reusable, chunk.length));
+    }
+
+    /** Returns a pointer to {@code address}, a chunk of another write for which {@link #canReuse} holds. */
+    public ChunkPointer reuseChunk(ChunkAddress.Stored address) {
+        reusedKeys.add(address.key());
+        reusedBytes += address.size();
         return ChunkPointer.newBuilder()
-                .setId(reusable.row())
-                .setWriteId(reusable.column())
-                .setSize(chunk.length)
+                .setId(address.key().row())
+                .setWriteId(address.key().column())
+                .setSize(address.size())
                 .build();
+    }
+
+    /** A row without a checksum would cost every read a SHA-256. */
+    public static boolean canReuse(ChunkAddress.Stored address) {
+        return ChunkRows.hasChecksum(address.key().row());
     }
 
     /** Lets {@link #write(byte[], ChunkSequence)} point to {@code address}, which must be intact, instead of storing an equal chunk. */
     public void allowReuse(ChunkAddress.Stored address) {
-        // A row without a checksum would cost every read a SHA-256.
-        if (ChunkRows.hasChecksum(address.key().row())) {
+        if (canReuse(address)) {
             reusableKeysById.put(address.getId(), address.key());
         }
     }

@@ -2,7 +2,6 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolSnapshot;
-import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -21,7 +20,6 @@ final class CommitPacer {
     static final Duration MAX_INTERVAL = Duration.ofMillis(200);
 
     private static final Duration INTERVAL_PER_PROCESS = Duration.ofMillis(5);
-    private static final Duration MAX_SEGMENT_AGE = Duration.ofSeconds(1);
     private static final int MAX_EXAMINED_SEGMENT_COUNT = 128;
 
     private final StoreServices services;
@@ -64,12 +62,10 @@ final class CommitPacer {
     }
 
     private long computeIntervalNanos(PoolSnapshot snapshot) {
-        long nowMillis = runtime.getEpochMillis();
         long otherCount = snapshot.manifest().getSegments().reversed().stream()
                 .limit(MAX_EXAMINED_SEGMENT_COUNT)
-                .map(SegmentEntry::record)
-                .filter(record -> Math.abs(nowMillis - record.getEpochMillis()) < MAX_SEGMENT_AGE.toMillis())
-                .mapToInt(SegmentRecord::getWriterTag)
+                .filter(segment -> segment.isRecentPush(runtime))
+                .mapToInt(segment -> segment.record().getWriterTag())
                 .filter(tag -> tag != writerTag)
                 .distinct()
                 .count();

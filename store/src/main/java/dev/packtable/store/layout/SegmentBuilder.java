@@ -75,10 +75,7 @@ public final class SegmentBuilder {
                 content.pack().getScratch(),
                 loader,
                 chunks,
-                content.storedEntries().cardinality(),
-                content.encoding().origin() == EntryEncoding.Origin.INPUT_SEGMENTS
-                        ? Threshold.EMBEDDED_COMPACTED_OBJECT_COUNT
-                        : Threshold.EMBEDDED_OBJECT_COUNT);
+                content.storedEntries().cardinality());
         appendEntries(loader, writer, content, progress);
         return finishSegment(chunks, writer, content.nodes(), content.superseded());
     }
@@ -87,6 +84,12 @@ public final class SegmentBuilder {
     public static SegmentWriter createWriter(
             PoolMetadata metadata, ScratchSpace scratch, ObjectLoader loader, ChunkWriter chunks, int maxObjectCount) {
         return createWriter(metadata, scratch, loader, chunks, maxObjectCount, Threshold.EMBEDDED_OBJECT_COUNT);
+    }
+
+    /** Like {@link #createWriter}, for the output of a compaction. */
+    public static SegmentWriter createCompactionWriter(
+            PoolMetadata metadata, ScratchSpace scratch, ObjectLoader loader, ChunkWriter chunks, int objectCount) {
+        return createWriter(metadata, scratch, loader, chunks, objectCount, Threshold.EMBEDDED_COMPACTED_OBJECT_COUNT);
     }
 
     /** Like {@link #createWriter}, for several pushes. Consecutive batches go to different tablets, since one could not take them all. */

@@ -61,6 +61,15 @@ final class CompactionPolicy {
         return getStoredBytes(inputs) >= getStoredBytes(segments) / LARGE_FRACTION_DIVISOR;
     }
 
+    /** Returns whether batches of pushes arrive faster than a compaction could hash them again and search them. */
+    static boolean isSaturated(StoreRuntime runtime, List<SegmentEntry> segments) {
+        return runtime.exceeds(
+                Threshold.SEARCHED_BATCH_BYTES,
+                getStoredBytes(segments.stream()
+                        .filter(segment -> segment.record().getIsBatch() && segment.isRecentPush(runtime))
+                        .toList()));
+    }
+
     static boolean isSearchable(StoreRuntime runtime, List<SegmentEntry> segments) {
         return !runtime.exceeds(
                 Threshold.DELTA_SEARCH_OBJECT_COUNT,

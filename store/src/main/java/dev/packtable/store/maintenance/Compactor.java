@@ -56,6 +56,8 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         DEFAULT,
         /** Even a large compaction keeps the stored deltas. */
         NO_DELTA_SEARCH,
+        /** Even a large compaction only copies its entries, like a small one. */
+        COPY,
         /** No dead content stays as a delta base, however large that makes the output. */
         ERASE
     }
@@ -78,6 +80,23 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         Job createPart(RoaringBitmap partObjects, RoaringBitmap earlierBases) {
             return new Job(
                     loader, inputs, writeId, partObjects, droppable, mode, /* isPart= */ true, earlierBases, progress);
+        }
+
+        Job withoutObjects(RoaringBitmap objects) {
+            return new Job(
+                    loader,
+                    inputs,
+                    writeId,
+                    RoaringBitmap.andNot(kept, objects),
+                    droppable,
+                    mode,
+                    isPart,
+                    writtenBases,
+                    progress);
+        }
+
+        boolean isLarge() {
+            return Compactor.isLarge(loader, inputs, mode);
         }
 
         List<SegmentEntry> listOlderSegments() {
@@ -110,7 +129,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         loader.loadSegments(inputs);
         WriteId writeId = loader.getSnapshot().createWriteId(services.runtime().getRandom());
         RoaringBitmap served = findServedObjects(loader, inputs);
-        RoaringBitmap droppable = findDroppableObjects(services, loader, inputs, served);
+        RoaringBitmap droppable = findDroppableObjects(services, loader, inputs, mode, served);
         Job job = new Job(
                 loader,
                 inputs,
@@ -161,16 +180,8 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
     }
 
     private SegmentBuilder.Result writeSegment(Job job, ChunkWriter chunks) {
-        ObjectLoader loader = job.loader();
         try {
-            return needsParts(job)
-                    ? writeInParts(job, chunks)
-                    : writeContent(
-                            job,
-                            chunks,
-                            /* retainedBases= */ new RoaringBitmap(),
-                            content -> SegmentBuilder.writeSegment(
-                                    services.metadata(), loader, chunks, content, job.progress()));
+            return needsParts(job) ? writeInParts(job, chunks) : writeAtOnce(job, chunks);
         } catch (RuntimeException e) {
             // The output may have filled the reserved space, which the GC of other pools needs.
             try {
@@ -180,6 +191,31 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
             }
             throw e;
         }
+    }
+
+    private SegmentBuilder.Result writeAtOnce(Job job, ChunkWriter chunks) {
+        ObjectLoader loader = job.loader();
+        UnreadChunks unread = UnreadChunks.selectChunks(
+                services,
+                loader,
+                job.isLarge() || job.inputs().size() == 1 ? new RoaringBitmap() : job.kept(),
+                () -> RoaringBitmap.or(loader.getDead(), findLeadingObjects(services, job)));
+        return writeContent(
+                job.withoutObjects(unread.numbers()),
+                chunks,
+                /* retainedBases= */ new RoaringBitmap(),
+                content -> {
+                    SegmentWriter writer = SegmentBuilder.createCompactionWriter(
+                            services.metadata(),
+                            services.scratch(),
+                            loader,
+                            chunks,
+                            content.storedEntries().cardinality()
+                                    + unread.numbers().getCardinality());
+                    unread.appendTo(writer);
+                    SegmentBuilder.appendEntries(loader, writer, content, job.progress());
+                    return SegmentBuilder.finishSegment(chunks, writer, content.nodes(), findSuperseded(job));
+                });
     }
 
     /**
@@ -224,7 +260,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         try (SpooledPack pack = new SpooledPack(
                 services, loader, memory, job.kept().getLongCardinality() + spooledBases.getCardinality())) {
             CompactionInput input = CompactionInput.read(services.chunks(), loader, job.kept(), spooledBases, pack);
-            if (isLarge(loader, job.inputs())) {
+            if (job.isLarge()) {
                 input.verifyIds(job.progress());
             }
             SegmentContent content = planContent(services, job, input);
@@ -284,8 +320,8 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
 
     /** Returns the dead objects among {@code served} that neither another segment's deltas nor a repair can need. */
     private static RoaringBitmap findDroppableObjects(
-            StoreServices services, ObjectLoader loader, List<SegmentEntry> inputs, RoaringBitmap served) {
-        if (inputs.size() > 1 && !isLarge(loader, inputs)) {
+            StoreServices services, ObjectLoader loader, List<SegmentEntry> inputs, Mode mode, RoaringBitmap served) {
+        if (inputs.size() > 1 && !isLarge(loader, inputs, mode)) {
             return new RoaringBitmap();
         }
         Set<SegmentEntry> inputSet = Set.copyOf(inputs);
@@ -330,7 +366,7 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         List<GraphNode> nodes = job.isPart() ? List.of() : readNodes(services.scratch(), loader, job.kept());
         RoaringBitmap superseded = findSuperseded(job);
         // A new base from a hint or a search could close a cycle with the deltas of another part.
-        if (job.isPart() || !isLarge(loader, inputs)) {
+        if (job.isPart() || !job.isLarge()) {
             return input.toContent(Upstream.createEmpty(), findLeadingObjects(services, job), superseded, nodes);
         }
         // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
@@ -403,8 +439,9 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
     }
 
     /** A large compaction hashes every object again, and searches for deltas. */
-    private static boolean isLarge(ObjectLoader loader, List<SegmentEntry> inputs) {
-        return CompactionPolicy.isLarge(inputs, loader.getManifest().getSegments());
+    private static boolean isLarge(ObjectLoader loader, List<SegmentEntry> inputs, Mode mode) {
+        return mode != Mode.COPY
+                && CompactionPolicy.isLarge(inputs, loader.getManifest().getSegments());
     }
 
     private static Upstream readUpstream(RepositoryState state, boolean needsTipTree) {

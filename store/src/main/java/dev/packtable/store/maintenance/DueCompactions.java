@@ -49,13 +49,16 @@ record DueCompactions(StoreServices services, StoreRuntime runtime, PoolId poolI
             }
             boolean isMajor = CompactionPolicy.isMajor(
                     runtime, inputs, read.loader().getManifest().getSegments());
-            if (isMajor && claimedRank == 0 && tryRunMajor(beforeMajor)) {
+            boolean isSaturated = CompactionPolicy.isSaturated(
+                    runtime, read.loader().getManifest().getSegments());
+            if (isMajor && claimedRank == 0 && tryRunMajor(beforeMajor, isSaturated ? Mode.COPY : Mode.DEFAULT)) {
                 return;
             }
             if (!minorLeases.isEmpty()) {
                 runtime.recordPath(RarePath.MINOR_COMPACTIONS_OVERLAP);
             }
-            if (!tryRunMinor(read, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT)) {
+            Mode unsaturatedMode = isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT;
+            if (!tryRunMinor(read, inputs, isSaturated ? Mode.COPY : unsaturatedMode)) {
                 return;
             }
         }
@@ -72,7 +75,7 @@ record DueCompactions(StoreServices services, StoreRuntime runtime, PoolId poolI
     }
 
     /** It uses this thread, since a task that waited for another one with the lease would block GC on request. */
-    private boolean tryRunMajor(Runnable beforeMajor) {
+    private boolean tryRunMajor(Runnable beforeMajor, Mode mode) {
         Optional<Lease> majorLease = Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR);
         majorLease.ifPresent(lease -> {
             try (lease) {
@@ -84,7 +87,7 @@ record DueCompactions(StoreServices services, StoreRuntime runtime, PoolId poolI
                                 read.loader(),
                                 listActiveLeases(read, Lease.Kind.MINOR),
                                 segment -> segment.getMinRank() <= lease.getStartVersion()),
-                        Mode.DEFAULT);
+                        mode);
             }
         });
         return majorLease.isPresent();

@@ -2,6 +2,7 @@ package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.VersionedCell;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ public record SegmentEntry(
         SegmentRecord record,
         @Nullable RoaringBitmap listedNumbers) {
     public static final Comparator<SegmentEntry> OLDEST_FIRST = Comparator.comparingLong(SegmentEntry::getMinRank);
+    private static final long MAX_RECENT_AGE_MILLIS = 1000;
 
     public SegmentEntry(ByteString key, long version, SegmentRecord record) {
         this(key, version, record, record.getNumbers().isEmpty() ? null : Codecs.decodeBitmap(record.getNumbers()));
@@ -41,6 +43,11 @@ public record SegmentEntry(
 
     public boolean isCompacted() {
         return record.getMinRank() != 0;
+    }
+
+    /** Returns whether a push stored it within about a second. That compares two clocks, so it may only schedule work. */
+    public boolean isRecentPush(StoreRuntime runtime) {
+        return Math.abs(runtime.getEpochMillis() - record.getEpochMillis()) < MAX_RECENT_AGE_MILLIS;
     }
 
     public ByteString getWriteId() {

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkSequence;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
@@ -131,11 +132,9 @@ public final class SegmentWriter {
                 || (type == OBJ_BLOB && endsLeadingChunk(entryBytes))) {
             finishChunk(List.of());
         }
-        hasSeveralGroups |= locatorRows.position() > 0 && info.group() != lastGroup;
-        lastGroup = info.group();
+        addLocation(info, dataChunk.getRowCount());
         format = info.id().getFormat();
         hasTrees |= type == OBJ_TREE;
-        locatorRows.put(LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type));
         localIndex.writeBytes(info.encode());
         hasTipTreeObjects |= isInTipTree;
         if (isInTipTree && type == OBJ_TREE) {
@@ -146,6 +145,31 @@ public final class SegmentWriter {
             finishChunk(chunks.writeParts(payload, part -> writeChunk(part, dataSequence)));
         } else {
             dataChunk.append(payload);
+        }
+    }
+
+    /** Appends a chunk of another write that holds only whole blobs outside of the tip tree. The directory does not list them. */
+    public void addStoredChunk(ChunkAddress.Stored data, byte[] storedIndex) {
+        finishChunk(List.of());
+        checkChunkCount();
+        for (int entry = 0; entry < storedIndex.length / ObjectInfo.getRowBytes(format); entry++) {
+            addLocation(ObjectInfo.parse(storedIndex, entry, format), entry);
+        }
+        header.addDataChunks(DataChunkRecord.newBuilder()
+                .setData(chunks.reuseChunk(data))
+                .setIndex(writeChunk(storedIndex, indexSequence)));
+    }
+
+    private void addLocation(ObjectInfo info, int entry) {
+        hasSeveralGroups |= locatorRows.position() > 0 && info.group() != lastGroup;
+        lastGroup = info.group();
+        locatorRows.put(LocatorPage.createRow(info.number(), header.getDataChunksCount(), entry, info.type()));
+    }
+
+    private void checkChunkCount() {
+        if (header.getDataChunksCount() == LocatorPage.MAX_CHUNK_COUNT) {
+            throw new InvalidRequestException(
+                    "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
         }
     }
 
@@ -252,10 +276,7 @@ public final class SegmentWriter {
         if (dataChunk.getRowCount() == 0) {
             return;
         }
-        if (header.getDataChunksCount() == LocatorPage.MAX_CHUNK_COUNT) {
-            throw new InvalidRequestException(
-                    "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
-        }
+        checkChunkCount();
         byte[] data = dataChunk.build();
         byte[] index = localIndex.toByteArray();
         ChunkPointer dataPointer = storeData(data);

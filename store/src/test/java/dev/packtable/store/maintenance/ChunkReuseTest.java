@@ -7,14 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectId;
+import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -55,6 +60,41 @@ class ChunkReuseTest {
                 .isLessThan(0.3 * storedBytes);
         assertThat(sumChunkBytes()).isEqualTo(storedBytes);
         fixture.assertCloneIsExact(UPSTREAM);
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
+                .isEmpty();
+    }
+
+    @Test
+    void copyingCompactionDoesNotReadChunksOfWholeBlobs() throws IOException {
+        Map<String, String> files = new HashMap<>();
+        for (int round = 0; round < 3; round++) {
+            for (int i = 0; i < 100; i++) {
+                files.put(round + "-" + i, TestHistory.createRandomBytes(random, 20_000));
+            }
+            tip = fixture.history.createCommit(files, tip);
+            fixture.push(UPSTREAM, MAIN, tip);
+        }
+        files.replaceAll((name, content) -> name.endsWith("-7") ? content + "edit" : content);
+        ObjectId edit = fixture.history.createCommit(files, tip);
+        StoreFixture.pushPack(
+                fixture.store.open(UPSTREAM), MAIN, edit, fixture.history.createThinPack(List.of(edit), List.of(tip)));
+        StoreServices services = fixture.createServices();
+        ObjectLoader loader =
+                services.readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool()).loader();
+        Counter readBytes = services.runtime().getMetrics().counter("packtable.chunk.read.bytes");
+        double initialBytes = readBytes.count();
+
+        assertThat(TestMaintenance.create(fixture)
+                        .compactor()
+                        .compact(
+                                loader, loader.getManifest().getSegments(), Compactor.Mode.COPY, ProgressListener.NONE))
+                .isTrue();
+
+        long storedBytes = fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
+        assertThat(readBytes.count() - initialBytes).isPositive().isLessThan(0.2 * storedBytes);
+        TestMaintenance.sweepTwice(fixture);
+        assertThat(sumChunkBytes()).isEqualTo(storedBytes);
+        fixture.assertCloneIsExact(fixture.createColdStore().open(UPSTREAM));
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .isEmpty();
     }
