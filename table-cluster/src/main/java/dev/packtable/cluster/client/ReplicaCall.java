@@ -9,6 +9,7 @@ import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.MissingCellException;
 import dev.packtable.table.UnavailableException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -244,7 +246,10 @@ abstract class ReplicaCall {
         } else if (!attempt.isTabletCurrent()) {
             result.completeExceptionally(RpcException.ofRefusal("the tablet map has changed"));
         } else if (!attempt.cluster().retries.tryAcquire(attempt.tablet().getId())) {
-            scheduleRetry(nodeId);
+            // With equal delays, the same replica would always be first, and take the only retry that is allowed.
+            long maxNanos = attempt.deadline().getRetryDelay().toNanos();
+            long delayNanos = new SplittableRandom(attempt.cluster().createId()).nextLong(maxNanos / 2, maxNanos);
+            attempt.getScheduler().schedule(Duration.ofNanos(delayNanos), () -> retry(nodeId));
         } else {
             if (errors.size() >= attempt.tablet().getCatchUpSourceCount()) {
                 attempt.cluster().searchForNewerMap();

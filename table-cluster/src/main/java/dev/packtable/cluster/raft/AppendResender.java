@@ -1,13 +1,15 @@
 package dev.packtable.cluster.raft;
 
+import dev.packtable.cluster.proto.RaftEnvelope;
+import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Scheduler;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /**
  * Sends a leader's small appends again while a commit is overdue. MicroRaft has one append in flight per follower, and TCP recovers the
@@ -17,12 +19,16 @@ final class AppendResender {
     /** Later, TCP and MicroRaft retransmit by themselves. */
     private static final Duration MAX_DELAY = Duration.ofMillis(100);
 
-    /** With more, the packets behind a lost one reveal the loss, and a late commit more likely means an overload. */
-    private static final int MAX_UNCOMMITTED_BYTES = 32 << 10;
+    /** In a larger append, the packets behind a lost one reveal the loss, and a late commit more likely means an overload. */
+    private static final int MAX_APPEND_BYTES = 32 << 10;
 
     private final RaftReplica replica;
     private final Scheduler scheduler;
-    private final LongSupplier uncommittedBytes;
+    private final RaftNetwork network;
+
+    /** A copy keeps its flow control number. With a new one, MicroRaft would send nothing after the second acknowledgement. */
+    private final Map<Endpoint, Request> lastAppends = new LinkedHashMap<>();
+
     private final RoundTripEstimate commitLatencies = new RoundTripEstimate();
 
     /** One write is timed at a time, and then the latest one, whose commit includes all earlier ones. */
@@ -31,10 +37,19 @@ final class AppendResender {
     private CompletableFuture<?> latestCommit = Done.asFuture();
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
 
-    AppendResender(RaftReplica replica, Scheduler scheduler, LongSupplier uncommittedBytes) {
+    AppendResender(RaftReplica replica, Scheduler scheduler, RaftNetwork network) {
         this.replica = replica;
         this.scheduler = scheduler;
-        this.uncommittedBytes = uncommittedBytes;
+        this.network = network;
+    }
+
+    void sendAppend(Endpoint target, Request append) {
+        if (append.getSerializedSize() > MAX_APPEND_BYTES) {
+            lastAppends.remove(target);
+        } else if (append.getRaft().getEntriesCount() > 0) {
+            lastAppends.put(target, append);
+        }
+        network.send(target.nodeId(), append);
     }
 
     /** {@code commit} completes on the scheduler. */
@@ -63,19 +78,14 @@ final class AppendResender {
 
     private void resendAppends() {
         LeaderState leader = replica.getRaftState().leaderState();
-        if (leader == null || replica.isStopped() || uncommittedBytes.getAsLong() > MAX_UNCOMMITTED_BYTES) {
-            return;
-        }
-        RaftLog log = replica.getRaftState().log();
-        leader.getFollowerStates().forEach((endpoint, follower) -> {
-            // The heap has few committed commands, so this skips a follower that is far behind.
-            if (follower.matchIndex() > 0
-                    && follower.isRequestBackoffSet()
-                    && log.containsLogEntry(follower.nextIndex())
-                    && !LogCommand.isEvicted(log.getLogEntry(follower.nextIndex()))) {
-                follower.resetRequestBackoff();
-                ((RaftNodeImpl) replica.getNode()).sendAppendEntriesRequest(endpoint);
-            }
+        lastAppends.entrySet().removeIf(entry -> {
+            RaftEnvelope append = entry.getValue().getRaft();
+            FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(entry.getKey());
+            return follower == null
+                    || replica.isStopped()
+                    || append.getTerm() != replica.getTerm()
+                    || follower.matchIndex() >= append.getLogIndex() + append.getEntriesCount();
         });
+        lastAppends.forEach((target, append) -> network.send(target.nodeId(), append));
     }
 }

@@ -109,7 +109,7 @@ final class RaftReplica implements Transport {
         firstElection = new FirstElection(this, timing);
         reads = new ReplicaReads(this, runner, stateMachine, context);
         leaderProbe = new LeaderProbe(this, timing, context);
-        appendResender = new AppendResender(this, scheduler, () -> uncommittedBytes);
+        appendResender = new AppendResender(this, scheduler, network);
         node = RaftNode.newBuilder()
                 .setGroupId(groupId)
                 .setRestoredState(stored.toRaftState())
@@ -527,7 +527,7 @@ final class RaftReplica implements Transport {
         if (envelope.getKind() == RaftEnvelope.Kind.APPEND) {
             leaderFlush.runWhenSafe(
                     getVoterCount() > 1 ? envelope.getCommitIndex() : Long.MAX_VALUE,
-                    () -> network.send(target.nodeId(), request));
+                    () -> appendResender.sendAppend(target, request));
         } else if (envelope.getKind() == RaftEnvelope.Kind.TRIGGER_ELECTION) {
             network.send(target.nodeId(), request);
         } else {

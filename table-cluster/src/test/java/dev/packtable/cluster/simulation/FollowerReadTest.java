@@ -2,10 +2,12 @@ package dev.packtable.cluster.simulation;
 
 import static dev.packtable.cluster.simulation.SimulatedCluster.METADATA_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +134,16 @@ class FollowerReadTest {
         assertThat(read).isNotDone();
         cluster.network.heal();
         assertThat(reader.await(read)).isEqualTo("new");
+    }
+
+    @Test
+    void deadReplicaDoesNotTakeAllOfAThrottledReadsRetries() {
+        cluster.nodes.forEach(SimulatedNode::kill);
+        assertThatThrownBy(reader::getValue).isInstanceOf(UnavailableException.class);
+        CompletableFuture<String> read = reader.startGet();
+        simulation.runFor(Duration.ofMillis(500));
+        cluster.getNodesExcept(follower).forEach(SimulatedNode::start);
+        assertThat(reader.await(read)).isEqualTo("old");
     }
 
     @Test
