@@ -47,7 +47,7 @@ compacts the three fixtures, and restores their backups. These ran by hand, with
 | Each of 0.1.0, 0.2.0 and 0.3.0 writes flask's history (26,392 objects), with forks, a detach, a deletion, a rename, an SSH key, an unread event (none in 0.1.0) and a backup (an export in 0.1.0). This build opens, finalizes and compacts it, and restores the backup. | Equal refs, clean `git fsck` and `verify`. The old cursor returns exactly the unread event. |
 | One new node joins a running cluster of 0.1.0 or 0.2.0 | It is not ready and logs the step. The old cluster takes pushes, and the old release reopens that node's stores. |
 | A front end of 0.1.0 or 0.2.0 stays up through the upgrade | It answers 503. |
-| 0.3.0 at version 2: rolling upgrade of the storage nodes, rollback and second upgrade under pushes, then finalization | The version rises after the last node. No push failed or was lost. |
+| 0.3.0 at version 2: rolling upgrade of the storage nodes, rollback and second upgrade under pushes, then finalization | The version rises after the last node. None of 223 pushes failed or was lost, and each has one event. |
 
 ## What remains
 

@@ -30,7 +30,13 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Path sourceGitDirectory = source == null ? null : resolveGitDirectory(source);
         Path directory = Files.createTempDirectory("packtable-demo-");
-        LocalCluster cluster = LocalCluster.prepare(directory.resolve("cluster"), LaunchOptions.withBasePort(basePort));
+        LocalCluster cluster;
+        try {
+            cluster = LocalCluster.prepare(directory.resolve("cluster"), LaunchOptions.withBasePort(basePort));
+        } catch (CommandException e) {
+            FileUtils.delete(directory.toFile(), FileUtils.RECURSIVE);
+            throw e;
+        }
         cluster.stopOnExit(() -> FileUtils.delete(directory.toFile(), FileUtils.RECURSIVE));
         new DemoScenario(cluster, directory).run(sourceGitDirectory);
         System.out.println("The demo passed. To keep a cluster running: packtable cluster start");
