@@ -65,7 +65,8 @@ final class TestGitServer implements GitServer, AutoCloseable {
     }
 
     ObjectId resolveRevision(String revision) throws IOException {
-        return ObjectId.fromString(repository.resolve(revision).name());
+        var id = repository.resolve(revision);
+        return id == null ? null : ObjectId.fromString(id.name());
     }
 
     void setRef(String name, String revision) throws IOException {

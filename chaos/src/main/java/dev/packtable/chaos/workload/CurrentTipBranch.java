@@ -35,8 +35,7 @@ final class CurrentTipBranch {
         probes.sendUntilAnswered(
                 client -> client.recordRest(
                         new Request.Assertion(Invariant.CLUSTER_RECOVERS, REPOSITORY + " can be created"),
-                        () -> new RestClient(client.getEndpoint())
-                                .sendRequest("POST", "/api/v1/repositories", Map.of("name", REPOSITORY))),
+                        () -> new RestClient(client.getEndpoint()).createRepository(REPOSITORY)),
                 Outcome.CONFLICT);
         probes.sendUntilAnswered(CurrentTipBranch::sendCommit);
     }
