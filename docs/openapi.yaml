@@ -69,7 +69,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: delete_repository
-      summary: Delete a repository and leave its forks. Needs admin permission.
+      summary: Delete a repository and leave its forks. It is retained for its retention period. Needs admin permission.
       responses:
         "204": {description: Deleted.}
         default: {$ref: "#/components/responses/Problem"}
@@ -507,6 +507,60 @@ paths:
           content: {application/gzip: {}, application/x-tar: {}, application/zip: {}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /api/v1/deleted-repositories:
+    get:
+      operationId: list_deleted_repositories
+      summary: List the deleted repositories that can be restored, and that the token is an admin of.
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in name order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  repositories:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        name: {type: string}
+                        deleted_at: {type: string, format: date-time}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/deleted-repositories/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: purge_repository
+      summary: End the retention of a deleted repository. Needs admin permission.
+      responses:
+        "204": {description: It can no longer be restored.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/deleted-repositories/{id}/restore:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: restore_repository
+      summary: Restore a deleted repository with its ID, refs and settings, without expires_at. Needs admin permission, on the name that it takes too. A name that is taken is 409.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {type: string, description: By default the name that it had.}
+      responses:
+        "200": {$ref: "#/components/responses/Repository"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /api/v1/events:
     get:
       operationId: read_events
@@ -529,6 +583,7 @@ paths:
                       type: object
                       properties:
                         type: {enum: [create, update, delete, ref_update]}
+                        restored: {type: boolean, description: Only in the create that undoes a deletion.}
                         repository_id: {type: string}
                         repository: {type: string}
                         time: {type: string, format: date-time}
@@ -979,6 +1034,8 @@ components:
         public: {type: boolean}
         allow_force_push: {type: boolean}
         max_size_bytes: {type: [integer, "null"], description: The limit of size_bytes. Null or 0 sets none.}
+        retention_seconds: {type: [integer, "null"], minimum: 0, maximum: 315360000, description: "How long the repository after its deletion, and history that a ref has lost, can be restored. Null or absent for the front ends' retention_period. A fork does not inherit it."}
+        expires_at: {type: [string, "null"], format: date-time, description: The repository is deleted within a minute after this time. Null or absent for never.}
         hidden_ref_prefixes: {type: array, items: {type: string}}
         protected_ref_prefixes: {type: array, items: {type: string}}
         confirm_settings: {type: boolean, writeOnly: true, description: True clears has_unconfirmed_settings.}
@@ -1041,6 +1098,7 @@ components:
         old_id: {$ref: "#/components/schemas/ObjectId"}
         new_id: {$ref: "#/components/schemas/ObjectId"}
         force: {type: boolean, writeOnly: true, description: Allows a non-fast-forward. Needs admin permission.}
+        restore: {type: boolean, writeOnly: true, description: "Implies force, and allows a new_id that the ref log shows a ref losing within the retention period."}
     RefLogEntry:
       type: object
       properties:

@@ -15,6 +15,8 @@ public record Event(
         CREATE,
         UPDATE,
         DELETE,
-        REF_UPDATE
+        REF_UPDATE,
+        /** Undoes a {@link #DELETE}. Since cluster version 4. */
+        RESTORE
     }
 }

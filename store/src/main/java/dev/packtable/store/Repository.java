@@ -99,6 +99,9 @@ public interface Repository {
         return pushFrom(source, request, null, ProgressListener.NONE);
     }
 
+    /** Like {@link #pushFrom}, also to those of {@code restoredIds} that a ref of this repository has lost within its retention period. */
+    List<RefResult> restoreRefs(Repository source, PushRequest request, Set<ObjectId> restoredIds) throws IOException;
+
     /** Like {@link #push}, but the new objects may also refer to those that {@code source} reaches. */
     List<RefResult> pushFrom(
             Repository source, PushRequest request, @Nullable InputStream pack, ProgressListener progress)
@@ -142,7 +145,7 @@ public interface Repository {
     /** Returns whether release 0.1.0, whose cursors name no ref log, can have issued {@code sequence} for this log. */
     boolean acceptsBareSequence(long sequence, IntConsumer memoryReserver);
 
-    /** Deletes every entry of the ref log. Later entries have higher sequences than the deleted ones. */
+    /** Deletes every entry of the ref log, which ends their retention. Later entries have higher sequences than the deleted ones. */
     void clearRefLog();
 
     /** Returns whether the refs reach more than {@code objectCount} objects. Reads nothing in a smaller pool. */

@@ -27,7 +27,8 @@ public record RepositorySettings(
         List<String> hiddenRefPrefixes,
         List<String> protectedRefPrefixes,
         long maxSizeBytes,
-        boolean isUnconfirmed) {
+        boolean isUnconfirmed,
+        Lifetime lifetime) {
     public RepositorySettings(
             RepositoryName name,
             @Nullable String chosenDefaultBranch,
@@ -44,7 +45,8 @@ public record RepositorySettings(
                 hiddenRefPrefixes,
                 protectedRefPrefixes,
                 maxSizeBytes,
-                /* isUnconfirmed= */ false);
+                /* isUnconfirmed= */ false,
+                Lifetime.DEFAULT);
     }
 
     public RepositorySettings(
@@ -59,6 +61,19 @@ public record RepositorySettings(
 
     public static RepositorySettings createDefault(RepositoryName name) {
         return new RepositorySettings(name, null, false, false, List.of(), List.of());
+    }
+
+    public RepositorySettings withLifetime(Lifetime newLifetime) {
+        return new RepositorySettings(
+                name,
+                chosenDefaultBranch,
+                isPublic,
+                allowForcePush,
+                hiddenRefPrefixes,
+                protectedRefPrefixes,
+                maxSizeBytes,
+                isUnconfirmed,
+                newLifetime);
     }
 
     public String defaultBranch() {

@@ -87,7 +87,10 @@ public interface RepositoryStore extends AutoCloseable {
         delete(name, _ -> {});
     }
 
+    /** Deletes a repository, which {@link #getDeleted} retains for its retention period. */
     void delete(RepositoryName name, Consumer<Repository> check);
+
+    DeletedRepositories getDeleted();
 
     /** Returns, in order, the first {@code limit} names that start with {@code prefix} and sort after {@code after}. */
     List<Repository> list(String prefix, String after, int limit);
@@ -131,9 +134,22 @@ public interface RepositoryStore extends AutoCloseable {
         return runMaintenance(name, _ -> {}, tasks, progress);
     }
 
-    /** Runs {@code tasks} on the repository's pool, and returns when they are done. */
+    default MaintenanceReport runMaintenance(
+            RepositoryName name, Consumer<Repository> check, Set<MaintenanceTask> tasks, ProgressListener progress) {
+        return runMaintenance(name, check, tasks, /* endsPoolRetention= */ true, progress);
+    }
+
+    /**
+     * Runs {@code tasks} on the repository's pool, and returns when they are done.
+     *
+     * @param endsPoolRetention whether a GC among them ends all retention in the pool, or only that of this repository
+     */
     MaintenanceReport runMaintenance(
-            RepositoryName name, Consumer<Repository> check, Set<MaintenanceTask> tasks, ProgressListener progress);
+            RepositoryName name,
+            Consumer<Repository> check,
+            Set<MaintenanceTask> tasks,
+            boolean endsPoolRetention,
+            ProgressListener progress);
 
     /** Stops background maintenance. */
     @Override

@@ -62,7 +62,14 @@ class ColdRequestBenchmark {
     @Test
     void replayHistory(@TempDir Path directory) throws IOException, InterruptedException {
         fixture = new StoreFixture(directory);
-        options = new StoreOptions(directory, 512 << 20, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+        options = new StoreOptions(
+                directory,
+                512 << 20,
+                1L << 30,
+                false,
+                Duration.ofHours(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
         List<ObjectId> commits = readLines("rev-list", "--first-parent", "-" + (COMMIT_COUNT + HAVE_COUNT), "HEAD")
                 .map(ObjectId::fromString)
                 .toList()

@@ -24,8 +24,14 @@ class DetachLimitTest {
         String content = TestHistory.createRandomBytes(new Random(1), 2 * MAX_PACK_BYTES);
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("file", content)));
         fixture.store.fork(UPSTREAM, FORK);
-        var options =
-                new StoreOptions(directory, 1 << 20, MAX_PACK_BYTES, false, Duration.ofHours(1), Duration.ofHours(6));
+        var options = new StoreOptions(
+                directory,
+                1 << 20,
+                MAX_PACK_BYTES,
+                false,
+                Duration.ofHours(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
 
         try (RepositoryStore store = new TableRepositoryStore(fixture.tables, options, fixture.metrics)) {
             store.runMaintenance(FORK, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);

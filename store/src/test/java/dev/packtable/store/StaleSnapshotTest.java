@@ -302,6 +302,7 @@ class StaleSnapshotTest {
 
     @Test
     void maintenanceOfDeletedPoolFindsNoRepository() {
+        fixture.disableRetention(UPSTREAM);
         Consumer<Repository> deletePool =
                 _ -> TestMaintenance.deletePoolAfter(fixture, () -> fixture.store.delete(UPSTREAM));
 

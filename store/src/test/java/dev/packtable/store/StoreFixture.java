@@ -39,7 +39,8 @@ public final class StoreFixture {
     public static final RefResult UPDATED = new RefResult.Updated();
 
     /** A client answers these from its tablet map, without a request. */
-    static final Set<String> CACHED_TABLE_METHODS = Set.of("getClusterVersion", "isEnabled", "getDeletionFence");
+    static final Set<String> CACHED_TABLE_METHODS =
+            Set.of("getClusterVersion", "isEnabled", "getDeletionFence", "estimateTime");
 
     public final InMemoryContentTable chunks = new InMemoryContentTable();
     public final InMemoryContentTable objectIndex = new InMemoryContentTable();
@@ -64,7 +65,13 @@ public final class StoreFixture {
 
     public static StoreOptions createOptions(Path scratchDirectory, boolean isMaintenanceAutomatic) {
         return new StoreOptions(
-                scratchDirectory, 16 << 20, 1L << 30, isMaintenanceAutomatic, Duration.ofHours(1), Duration.ofHours(6));
+                scratchDirectory,
+                16 << 20,
+                1L << 30,
+                isMaintenanceAutomatic,
+                Duration.ofHours(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
     }
 
     public TableRepositoryStore createStore(Tables storeTables, boolean isMaintenanceAutomatic, ObjectHasher hasher) {
@@ -179,6 +186,11 @@ public final class StoreFixture {
         List<ObjectId> tips = listTips(repository);
         assertThat(Set.copyOf(history.indexPack(fetchPack(repository, tips, List.of()), List.of())))
                 .isEqualTo(history.listReachable(tips));
+    }
+
+    /** Gives a repository {@code retention_seconds: 0}. */
+    public void disableRetention(RepositoryName name) {
+        store.updateSettings(name, settings -> settings.withLifetime(new Lifetime(Duration.ZERO, null)));
     }
 
     public MaintenanceReport runMaintenance(RepositoryName name, MaintenanceTask... tasks) {

@@ -75,7 +75,8 @@ final class InMemoryCluster implements AutoCloseable {
                         maxPackBytes,
                         true,
                         defaults.gracePeriod(),
-                        defaults.sweepInterval()),
+                        defaults.sweepInterval(),
+                        StoreOptions.DEFAULT_RETENTION_PERIOD),
                 registry);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = FrontendServer.start(

@@ -3,11 +3,14 @@ package dev.packtable.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.EndpointOptions;
+import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code packtable repository}. Each subcommand prints the API's JSON. */
-@Command(name = "repository", description = "Create, fork, list, change, maintain and delete repositories.")
+@Command(name = "repository", description = "Create, fork, list, change, maintain, delete and undelete repositories.")
 public final class RepositoryCommand {
     static final class Target {
         @Parameters(index = "0", paramLabel = "OWNER/NAME")
@@ -40,18 +43,22 @@ public final class RepositoryCommand {
                             paramLabel = "sha1|sha256",
                             defaultValue = "sha1",
                             description = "The hash function of its object IDs. Default: ${DEFAULT-VALUE}.")
-                    ObjectFormat format)
+                    ObjectFormat format,
+            @Mixin LifetimeOptions lifetime)
             throws IOException, InterruptedException {
-        printJson(target.createClient().createRepository(target.name, null, ApiClient.formatCreationFields(format)));
+        Map<String, Object> fields = lifetime.toFields();
+        fields.putAll(ApiClient.formatCreationFields(format));
+        printJson(target.createClient().createRepository(target.name, null, fields));
     }
 
     @Command(name = "fork", description = "Create FORK in the pool of PARENT, with its branches and tags.")
     void forkRepository(
             @Parameters(index = "0", paramLabel = "PARENT") RepositoryName parent,
             @Parameters(index = "1", paramLabel = "FORK") RepositoryName fork,
+            @Mixin LifetimeOptions lifetime,
             @Mixin EndpointOptions endpoint)
             throws IOException, InterruptedException {
-        printJson(new ApiClient(endpoint.resolveEndpoint()).createRepository(fork, parent));
+        printJson(new ApiClient(endpoint.resolveEndpoint()).createRepository(fork, parent, lifetime.toFields()));
     }
 
     @Command(name = "list", description = "Print the names that start with PREFIX, one per line.")
@@ -83,9 +90,10 @@ public final class RepositoryCommand {
                             description = "Allow non-fast-forward updates.")
                     Optional<Boolean> allowForcePush,
             @Option(names = "--confirm-settings", description = "Serve the repository again after recover-tablet.")
-                    boolean confirmsSettings)
+                    boolean confirmsSettings,
+            @Mixin LifetimeOptions lifetime)
             throws IOException, InterruptedException {
-        Map<String, Object> changes = new HashMap<>();
+        Map<String, Object> changes = new HashMap<>(lifetime.toFields());
         newName.ifPresent(name -> changes.put("name", name.value()));
         defaultBranch.ifPresent(branch -> changes.put("default_branch", branch));
         isPublic.ifPresent(value -> changes.put("public", value));
@@ -99,6 +107,54 @@ public final class RepositoryCommand {
     @Command(name = "delete", description = "Delete a repository. Its forks are not affected.")
     void deleteRepository(@Mixin Target target) throws IOException, InterruptedException {
         target.createClient().deleteRepository(target.name);
+    }
+
+    @Command(name = "undelete", description = "Restore the last deleted repository that had this name.")
+    void undeleteRepository(
+            @Mixin Target target,
+            @Option(names = "--name", paramLabel = "OWNER/NAME", description = "Restore it under another name.")
+                    Optional<RepositoryName> newName)
+            throws IOException, InterruptedException {
+        ApiClient client = target.createClient();
+        JsonNode last = listDeleted(client, target.name).stream()
+                .max(Comparator.comparing(
+                        entry -> Instant.parse(entry.path("deleted_at").asText())))
+                .orElseThrow();
+        printJson(client.restoreRepository(last.path("id").asText(), newName.orElse(target.name)));
+    }
+
+    @Command(
+            name = "list-deleted",
+            description = "Print the ID, time and name of each deleted repository that can be restored.")
+    void listDeletedRepositories(
+            @Parameters(paramLabel = "PREFIX", defaultValue = "", arity = "0..1") String prefix,
+            @Mixin EndpointOptions endpoint)
+            throws IOException, InterruptedException {
+        for (JsonNode entry : new ApiClient(endpoint.resolveEndpoint()).listDeletedRepositories(prefix)) {
+            System.out.println(
+                    entry.path("id").asText() + " " + entry.path("deleted_at").asText() + " "
+                            + entry.path("name").asText());
+        }
+    }
+
+    @Command(name = "purge", description = "End the retention of every deleted repository that had this name.")
+    void purgeRepositories(@Mixin Target target) throws IOException, InterruptedException {
+        ApiClient client = target.createClient();
+        for (JsonNode entry : listDeleted(client, target.name)) {
+            client.purgeRepository(entry.path("id").asText());
+        }
+    }
+
+    /** Throws if there is none. */
+    private static List<JsonNode> listDeleted(ApiClient client, RepositoryName name)
+            throws IOException, InterruptedException {
+        List<JsonNode> entries = client.listDeletedRepositories(name.value()).stream()
+                .filter(entry -> entry.path("name").asText().equals(name.value()))
+                .toList();
+        if (entries.isEmpty()) {
+            throw new CommandException("no deleted repository with the name " + name + " is retained");
+        }
+        return entries;
     }
 
     @Command(name = "maintain", description = "Run maintenance on a repository's pool now, and wait for it.")

@@ -96,7 +96,8 @@ final class SalvageOptions {
                 defaults.maxPackBytes(),
                 /* isMaintenanceAutomatic= */ false,
                 settings.gracePeriod().orElse(defaults.gracePeriod()),
-                defaults.sweepInterval());
+                defaults.sweepInterval(),
+                settings.getRetentionPeriod());
         return new TableRepositoryStore(ClusterTables.getTables(client), options, new SimpleMeterRegistry());
     }
 }

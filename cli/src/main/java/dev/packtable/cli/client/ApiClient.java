@@ -45,6 +45,7 @@ public final class ApiClient {
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(10);
     private static final int PAGE_SIZE = 1_000;
     private static final String REPOSITORIES = "/repositories";
+    private static final String DELETED_REPOSITORIES = "/deleted-repositories";
 
     private final Endpoint endpoint;
     private final HttpClient client;
@@ -117,6 +118,19 @@ public final class ApiClient {
     /** Returns whether it existed. */
     public boolean deleteRepositoryIfExists(RepositoryName name) throws IOException, InterruptedException {
         return callUnlessAbsent("DELETE", REPOSITORIES + "/" + name).isPresent();
+    }
+
+    /** Returns the ID, name and time of each retained deleted repository whose name starts with {@code prefix}. */
+    public List<JsonNode> listDeletedRepositories(String prefix) throws IOException, InterruptedException {
+        return listItems(DELETED_REPOSITORIES + "?prefix=" + URLEncoder.encode(prefix, UTF_8), "repositories");
+    }
+
+    public JsonNode restoreRepository(String id, RepositoryName name) throws IOException, InterruptedException {
+        return call("POST", DELETED_REPOSITORIES + "/" + id + "/restore", Map.of("name", name.value()));
+    }
+
+    public void purgeRepository(String id) throws IOException, InterruptedException {
+        call("DELETE", DELETED_REPOSITORIES + "/" + id, null);
     }
 
     public void clearRefLog(RepositoryName name) throws IOException, InterruptedException {

@@ -42,6 +42,7 @@ public record FrontendSettings(
         Optional<Boolean> automaticMaintenance,
         Optional<Duration> gracePeriod,
         Optional<Duration> sweepInterval,
+        Optional<Duration> retentionPeriod,
         ClusterSettings cluster) {
     /** The system property by which the local launcher gives each front end its share of the machine. */
     public static final String MEMORY_SHARE_PROPERTY = "packtable.memoryShareBytes";
@@ -131,6 +132,10 @@ public record FrontendSettings(
                 memoryLimit.map(ByteSize::bytes).orElse(Long.getLong(MEMORY_SHARE_PROPERTY, machineBytes)));
     }
 
+    public Duration getRetentionPeriod() {
+        return retentionPeriod.orElse(StoreOptions.DEFAULT_RETENTION_PERIOD);
+    }
+
     public StoreOptions toStoreOptions() {
         StoreOptions defaults = StoreOptions.createDefault(scratchDir);
 
@@ -140,6 +145,7 @@ public record FrontendSettings(
                 maxPackSize.map(ByteSize::bytes).orElse(defaults.maxPackBytes()),
                 automaticMaintenance.orElse(defaults.isMaintenanceAutomatic()),
                 gracePeriod.orElse(defaults.gracePeriod()),
-                sweepInterval.orElse(defaults.sweepInterval()));
+                sweepInterval.orElse(defaults.sweepInterval()),
+                getRetentionPeriod());
     }
 }

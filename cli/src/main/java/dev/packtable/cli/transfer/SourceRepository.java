@@ -58,7 +58,8 @@ public record SourceRepository(
                             "allow_force_push",
                             "hidden_ref_prefixes",
                             "protected_ref_prefixes",
-                            "max_size_bytes");
+                            "max_size_bytes",
+                            "retention_seconds");
             DefaultBranch.parse(description).toFields().forEach(settings::put);
             if (description.path("has_unconfirmed_settings").asBoolean()) {
                 // A recovery may have removed prefixes, and only a recovery can set that mark.

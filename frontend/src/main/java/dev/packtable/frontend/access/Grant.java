@@ -171,15 +171,22 @@ public record Grant(
     }
 
     public List<String> listNamePatterns() {
-        return streamNamePatterns().toList();
+        return listNamePatterns(Permission.READ);
+    }
+
+    public List<String> listNamePatterns(Permission required) {
+        return streamNamePatterns(required).toList();
     }
 
     public List<String> listExactNames() {
-        return streamNamePatterns().filter(pattern -> !pattern.endsWith("*")).toList();
+        return streamNamePatterns(Permission.READ)
+                .filter(pattern -> !pattern.endsWith("*"))
+                .toList();
     }
 
-    private Stream<String> streamNamePatterns() {
+    private Stream<String> streamNamePatterns(Permission required) {
         return scopes.stream()
+                .filter(scope -> scope.hasPermission(required))
                 .flatMap(scope -> scope.repositories().stream())
                 .filter(pattern -> !pattern.startsWith(Scope.ID_PREFIX))
                 .distinct();

@@ -79,6 +79,12 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         return parseBody(Json.readDocument(exchange.getRequestBody(), Json.MAX_DOCUMENT_BYTES), type);
     }
 
+    /** Returns nothing for an empty body. */
+    <T> Optional<T> readOptionalBody(Class<T> type) throws IOException {
+        byte[] document = Json.readDocument(exchange.getRequestBody(), Json.MAX_DOCUMENT_BYTES);
+        return document.length == 0 ? Optional.empty() : Optional.of(parseBody(document, type));
+    }
+
     /**
      * Reads a body with file content. The upload holds no slot, and reserves memory as the bytes arrive. Parsing takes a
      * push slot, and memory for the parsed copies.
@@ -139,10 +145,12 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     Optional<Instant> findTime(String name) {
         // A plus sign that is not percent-encoded arrives as a space.
         String text = exchange.getQueryParameter(name, "").replaceFirst(" (?=[0-9]{2}:[0-9]{2}$)", "+");
+        return text.isEmpty() ? Optional.empty() : Optional.of(parseTime(name, text));
+    }
+
+    static Instant parseTime(String name, String text) {
         try {
-            return text.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(OffsetDateTime.parse(text).toInstant());
+            return OffsetDateTime.parse(text).toInstant();
         } catch (DateTimeParseException e) {
             throw new InvalidRequestException(name + " must be an RFC 3339 time, such as 2024-01-31T12:00:00Z", e);
         }

@@ -78,6 +78,7 @@ public final class ApiRoutes {
             UsageService usageService,
             MeterRegistry metrics) {
         RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
+        DeletedRepositoryEndpoints deleted = new DeletedRepositoryEndpoints(store.getDeleted());
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
         CommitEndpoints commits =
@@ -94,6 +95,14 @@ public final class ApiRoutes {
                 createRoute(GET, REPOSITORY, "get_repository", repositories::getRepository),
                 createRoute(PATCH, REPOSITORY, "update_repository", repositories::updateRepository),
                 createRoute(DELETE, REPOSITORY, "delete_repository", repositories::deleteRepository),
+                createRoute(
+                        GET,
+                        "/deleted-repositories?prefix&" + PAGING,
+                        "list_deleted_repositories",
+                        deleted::listRepositories),
+                createRoute(
+                        POST, "/deleted-repositories/{id}/restore", "restore_repository", deleted::restoreRepository),
+                createRoute(DELETE, "/deleted-repositories/{id}", "purge_repository", deleted::purgeRepository),
                 createRoute(POST, REPOSITORY + "/-/maintenance", "run_maintenance", maintenance::runMaintenance),
                 createRoute(
                         GET,

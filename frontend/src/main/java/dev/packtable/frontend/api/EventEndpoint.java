@@ -29,14 +29,18 @@ public final class EventEndpoint {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record EventJson(
             Event.Type type,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored,
             String repositoryId,
             String repository,
             String time,
             @Nullable String subject,
             Iterator<RefUpdateJson> updates) {
         static EventJson from(Event event) {
+            // A reader that was written for release 0.3.0 knows a restore as a creation.
+            boolean isRestore = event.type() == Event.Type.RESTORE;
             return new EventJson(
-                    event.type(),
+                    isRestore ? Event.Type.CREATE : event.type(),
+                    isRestore,
                     event.repositoryId(),
                     event.name().value(),
                     event.time().toString(),

@@ -101,6 +101,7 @@ final class MaintenanceEndpoint {
                     permissionCheck.andThen(repository ->
                             poolId.set(repository.getPoolStatistics().id())),
                     tasks,
+                    /* endsPoolRetention= */ call.grant().isClusterAdmin(),
                     call.grant().isClusterAdmin() ? progress : ProgressListener.NONE);
             return ReportJson.from(poolId.get(), report, call.grant(), name -> isInScope(call, name));
         };

@@ -11,7 +11,7 @@ import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.ProgressListener;
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
@@ -42,7 +42,8 @@ final class RefEndpoints {
             @Nullable String name,
             @Nullable String oldId,
             @Nullable String newId,
-            boolean force) {
+            boolean force,
+            boolean restore) {
         RefCommand toCommand() {
             return new RefUpdateJson(name, oldId, newId).toCommand();
         }
@@ -78,7 +79,7 @@ final class RefEndpoints {
         List<Update> updates = Json.requireField(body.updates(), "updates");
         List<RefCommand> commands = updates.stream().map(Update::toCommand).toList();
         Set<String> forcedNames = updates.stream()
-                .filter(Update::force)
+                .filter(update -> update.force() || update.restore())
                 .map(update -> update.toCommand().name())
                 .collect(Collectors.toSet());
         if (commands.isEmpty() || commands.size() > MAX_UPDATE_COUNT) {
@@ -102,9 +103,16 @@ final class RefEndpoints {
                 call::readCurrentGrant,
                 new PushAuthorizer.Proposal(commands, true, List.of()),
                 forcedNames);
-        List<RefResult> results = source == null
-                ? repository.push(request, null, ProgressListener.NONE)
-                : repository.pushFrom(source, request);
+        // The request requires admin permission on each forced ref, and so on each restored one.
+        Set<ObjectId> restoredIds = updates.stream()
+                .filter(Update::restore)
+                .map(Update::toCommand)
+                .filter(command -> !command.isDelete())
+                .map(RefCommand::newId)
+                .collect(Collectors.toSet());
+        List<RefResult> results = restoredIds.isEmpty()
+                ? repository.pushFrom(source == null ? repository : source, request)
+                : repository.restoreRefs(source == null ? repository : source, request, restoredIds);
         requireUpdated(commands, results);
         call.sendJson(
                 Map.of("updates", commands.stream().map(RefUpdateJson::from).toList()));

@@ -8,10 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.Lifetime;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -30,10 +33,13 @@ record RepositoryChange(
         @Nullable List<String> hiddenRefPrefixes,
         @Nullable List<String> protectedRefPrefixes,
         @Nullable JsonNode maxSizeBytes,
+        @Nullable JsonNode retentionSeconds,
+        @Nullable JsonNode expiresAt,
         @Nullable Boolean confirmSettings) {
     private static final int MAX_BRANCH_LENGTH = 1_000;
     private static final int MAX_PREFIX_COUNT = 100;
     private static final int MAX_PREFIX_LENGTH = 255;
+    private static final Instant MAX_EXPIRY = Instant.parse("9999-12-31T23:59:59.999Z");
 
     RepositorySettings applyTo(RepositorySettings settings) {
         return new RepositorySettings(
@@ -46,7 +52,12 @@ record RepositoryChange(
                 hiddenRefPrefixes == null ? settings.hiddenRefPrefixes() : parsePrefixes(hiddenRefPrefixes),
                 protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes),
                 maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes),
-                settings.isUnconfirmed() && !requireNonNullElse(confirmSettings, false));
+                settings.isUnconfirmed() && !requireNonNullElse(confirmSettings, false),
+                new Lifetime(
+                        retentionSeconds == null
+                                ? settings.lifetime().retentionPeriod()
+                                : parseRetention(retentionSeconds),
+                        expiresAt == null ? settings.lifetime().expiresAt() : parseExpiry(expiresAt)));
     }
 
     Optional<ObjectFormat> findObjectFormat() {
@@ -78,6 +89,34 @@ record RepositoryChange(
             throw new InvalidRequestException("max_size_bytes must be a positive integer, or null or 0 for no limit");
         }
         return limit.longValue();
+    }
+
+    private static @Nullable Duration parseRetention(JsonNode seconds) {
+        if (seconds.isNull()) {
+            return null;
+        }
+        long maxSeconds = Lifetime.MAX_RETENTION_PERIOD.toSeconds();
+        if (!seconds.isIntegralNumber()
+                || !seconds.canConvertToLong()
+                || seconds.longValue() < 0
+                || seconds.longValue() > maxSeconds) {
+            throw new InvalidRequestException(
+                    "retention_seconds must be an integer from 0 to " + maxSeconds + ", or null for the default");
+        }
+        return Duration.ofSeconds(seconds.longValue());
+    }
+
+    private static @Nullable Instant parseExpiry(JsonNode time) {
+        if (time.isNull()) {
+            return null;
+        }
+        Instant expiry = ApiCall.parseTime("expires_at", time.asText());
+        // An earlier time is the zero value of a client's language, which must not delete a repository.
+        if (!expiry.isAfter(Instant.EPOCH) || expiry.isAfter(MAX_EXPIRY)) {
+            throw new InvalidRequestException(
+                    "expires_at must be after " + Instant.EPOCH + " and before the year 10000, or null for never");
+        }
+        return expiry;
     }
 
     private static List<String> parsePrefixes(List<String> prefixes) {

@@ -104,7 +104,7 @@ final class RepositoryEndpoints {
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
 
-    private static void recordCreator(Repository repository, Grant grant) {
+    static void recordCreator(Repository repository, Grant grant) {
         RequestCancellation.recordCommit();
         grant.bindRepository(repository);
     }

@@ -7,8 +7,10 @@ import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ record RepositoryJson(
         List<String> hiddenRefPrefixes,
         List<String> protectedRefPrefixes,
         @JsonInclude @Nullable Long maxSizeBytes,
+        @Nullable Long retentionSeconds,
+        @Nullable String expiresAt,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnconfirmedSettings,
         @Nullable Long sizeBytes,
         @Nullable Object pool) {
@@ -40,6 +44,7 @@ record RepositoryJson(
 
     private static RepositoryJson create(Repository repository, OptionalLong sizeBytes, @Nullable Object pool) {
         RepositorySettings settings = repository.getSettings();
+        Duration retention = settings.lifetime().retentionPeriod();
         return new RepositoryJson(
                 repository.getId(),
                 settings.name().value(),
@@ -53,6 +58,8 @@ record RepositoryJson(
                         .map(Latin1Strings::toText)
                         .toList(),
                 settings.maxSizeBytes() == 0 ? null : settings.maxSizeBytes(),
+                retention == null ? null : retention.toSeconds(),
+                Objects.toString(settings.lifetime().expiresAt(), null),
                 settings.isUnconfirmed(),
                 sizeBytes.isPresent() ? sizeBytes.getAsLong() : null,
                 pool);

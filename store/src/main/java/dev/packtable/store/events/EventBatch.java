@@ -11,6 +11,7 @@ import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventProgress;
 import dev.packtable.store.proto.EventRecord;
 import dev.packtable.store.proto.RefLogRecord;
+import dev.packtable.store.proto.Restoration;
 import dev.packtable.store.proto.SettingsChangeRecord;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RefLog;
@@ -98,8 +99,13 @@ final class EventBatch {
                 && progress.getSequence() > firstSequence) {
             progress.setSequence(firstSequence).clearUpdateCount();
         }
-        long endSequence =
-                RefLog.toSequence(state, state.getLoader().getManifest().getVersion());
+        Restoration restoration = state.getRecord().getRestoration();
+        boolean isRestored = restoration.getSequence() > progress.getRestoreSequence();
+        if (isRestored) {
+            addRestoredDeletion(restoration);
+        }
+        progress.setRestoreSequence(restoration.getSequence());
+        long endSequence = RefLog.getEndSequence(state);
         List<SettingsChangeRecord> changes = SettingsChanges.readChanges(state);
         stateWithChanges = changes.isEmpty() ? null : state;
         changes.stream()
@@ -112,7 +118,9 @@ final class EventBatch {
         // A tablet recovery can undo a deletion.
         progress.clearIsDeleted().clearDeletedEpochMillis();
         advanceSettings(state);
-        if (isFirstBatch && state.getRecord().getHasPublicIdSinceCreation()) {
+        if (isRestored) {
+            addEvent(startEvent(Event.Type.RESTORE).setEpochMillis(restoration.getEpochMillis()));
+        } else if (isFirstBatch && state.getRecord().getHasPublicIdSinceCreation()) {
             addEvent(startEvent(Event.Type.CREATE)
                     .setEpochMillis(MemberId.parse(state.getCreatedAs()).getEpochMillis()));
         }
@@ -121,7 +129,7 @@ final class EventBatch {
             addEvent(startRecord(MOVE_TYPE));
         }
         // A change of cluster version 2 has no record. The pushes before it were published before it took effect.
-        if (!isFirstBatch && !publishedDigest.equals(progress.getSettingsDigest())) {
+        if (!isFirstBatch && !isRestored && !publishedDigest.equals(progress.getSettingsDigest())) {
             addEvent(startEvent(Event.Type.UPDATE));
         }
         RefLog log = RefLog.read(state);
@@ -147,6 +155,17 @@ final class EventBatch {
         }
     }
 
+    /**
+     * The mark of a restore replaces that of the deletion. The deletion had published all earlier records, even if its progress has
+     * expired since.
+     */
+    private void addRestoredDeletion(Restoration restoration) {
+        if (progress.hasSource() && !progress.getIsDeleted()) {
+            addEvent(startEvent(Event.Type.DELETE).setEpochMillis(restoration.getDeletedEpochMillis()));
+        }
+        progress.setSequence(restoration.getSequence()).clearUpdateCount();
+    }
+
     /** A backup reads only the pools that have a record. There is one per {@code lastSequence}, however often a mark is published. */
     private void addUnreadableUpdates(long lastSequence) {
         if (recordsPools && progress.getUnreadableSequence() != lastSequence) {
@@ -163,7 +182,7 @@ final class EventBatch {
     }
 
     void addDeletion(EventMark mark) {
-        if (!progress.getIsDeleted()) {
+        if (!progress.getIsDeleted() && mark.getRestoreSequence() >= progress.getRestoreSequence()) {
             progress.setSource(mark.getSource())
                     .setIsDeleted(true)
                     .setDeletedEpochMillis(recordsPools ? epochMillis : 0);

@@ -19,6 +19,7 @@ import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,10 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
 
         if (push.hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
+            if (services.metadata().isEnabled(ClusterVersion.V4)) {
+                write.add(PoolCell.UNFOLDED_LOSS.createPut(
+                        ByteString.EMPTY, state.getId().member()));
+            }
         }
         checkPublishedRefs(refs);
         return write;

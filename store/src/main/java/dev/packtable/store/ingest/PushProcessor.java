@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Runs pushes: {@link PackIngester} once, and then one {@link PushAttempt} per snapshot of the pool, until one meets no
@@ -92,6 +94,18 @@ public final class PushProcessor {
             @Nullable InputStream input,
             ProgressListener progress)
             throws IOException {
+        return push(state, source, request, input, progress, _ -> new RoaringBitmap());
+    }
+
+    /** Like the other overload. For the state of each attempt, {@code restoredFinder} returns the retained objects that it may rely on. */
+    public PushOutcome push(
+            RepositoryState state,
+            RepositoryState source,
+            PushRequest request,
+            @Nullable InputStream input,
+            ProgressListener progress,
+            Function<RepositoryState, RoaringBitmap> restoredFinder)
+            throws IOException {
         batcher.checkBacklog(state.getId().pool());
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
         PushDefects defects = new PushDefects(selectTolerance(request), state);
@@ -115,7 +129,7 @@ public final class PushProcessor {
                 PushSnapshot snapshot = source.getId().equals(state.getId())
                         ? new PushSnapshot(current, null)
                         : new PushSnapshot(current, source).refresh(refresher, request.policy());
-                return runAttempts(snapshot, request, packIndex, bases, defects, progress);
+                return runAttempts(snapshot, request, packIndex, bases, defects, progress, restoredFinder);
             }
         };
         return runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount())
@@ -136,7 +150,8 @@ public final class PushProcessor {
             PackIndex packIndex,
             ThinBases bases,
             PushDefects defects,
-            ProgressListener progress) {
+            ProgressListener progress,
+            Function<RepositoryState, RoaringBitmap> restoredFinder) {
         var lastSnapshot = new AtomicReference<>(firstSnapshot);
         var retry = new AtomicReference<>(PushAttempt.Retry.createFirst(new CommandSet(request)));
         return PoolTransaction.call(runtime, "the push", transaction -> {
@@ -152,7 +167,7 @@ public final class PushProcessor {
             defects.setState(snapshot.state());
             switch (new PushAttempt(
                             services,
-                            snapshot,
+                            snapshot.withRestored(restoredFinder.apply(snapshot.state())),
                             packIndex,
                             bases,
                             defects,

@@ -12,21 +12,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What one attempt of a push knows of its pool, from one linearizable read.
  *
  * @param state the repository that the push updates
  * @param source another member, whose objects the push may rely on too
+ * @param restored the retained objects that the push may rely on too, which {@link #refresh} does not keep
  */
-record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
+record PushSnapshot(RepositoryState state, @Nullable RepositoryState source, RoaringBitmap restored) {
+    PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
+        this(state, source, new RoaringBitmap());
+    }
+
+    PushSnapshot withRestored(RoaringBitmap objects) {
+        return new PushSnapshot(state, source, objects);
+    }
+
     ObjectLoader getLoader() {
         return state.getLoader();
     }
 
     /** Returns whether the push may rely on an object without sending it. */
     boolean isReachable(int number) {
-        return state.isReachable(number) || (source != null && source.isReachable(number));
+        return restored.contains(number) || state.isReachable(number) || (source != null && source.isReachable(number));
     }
 
     Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {

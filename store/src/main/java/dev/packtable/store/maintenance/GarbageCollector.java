@@ -8,6 +8,7 @@ import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
@@ -16,18 +17,21 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.LoggerFactory;
 
 /**
- * Declares dead the objects that no member of a pool reaches, while pushes and forks go on. Not thread-safe.
+ * Declares dead the objects that no member of a pool reaches or retains, while pushes and forks go on. Not thread-safe.
  *
  * <p>An object goes from live to GC candidate, and from there back to live or to dead. Only a repair by verify undoes that: if the object is
  * pushed again it gets a new number. A compaction later drops its bytes.
@@ -45,15 +49,21 @@ final class GarbageCollector {
     private final StoreServices services;
     private final ObjectLoader initialLoader;
     private final ConsistencyCheck consistency;
+    private final HistoryRetention retention;
     private final RoaringBitmap marked = new RoaringBitmap();
 
     /** What a walk of the refs found. An error in a reference count would persist, so no object dies by counts alone. */
     private final RoaringBitmap walked = new RoaringBitmap();
 
+    /** What deleted members reach, and what {@link #retention} keeps. It is no closure without {@link #marked}. */
+    private final RoaringBitmap retained = new RoaringBitmap();
+
+    private final RoaringBitmap walkedDeleted = new RoaringBitmap();
     private final Set<RepositoryVersion> markedVersions = new HashSet<>();
 
-    GarbageCollector(StoreServices services, ObjectLoader loader) {
+    GarbageCollector(StoreServices services, ObjectLoader loader, HistoryRetention retention) {
         this.services = services;
+        this.retention = retention;
         initialLoader = loader;
         consistency = new ConsistencyCheck(services.runtime(), loader);
     }
@@ -61,8 +71,9 @@ final class GarbageCollector {
     /** Returns the number of objects that died. If {@code isRequested}, none is kept for a push whose front end has failed. */
     int collect(boolean isRequested) {
         RoaringBitmap initialObjects = initialLoader.listLiveNumbers();
-        markMembers();
+        markMembers(initialLoader.getManifest().getVersion());
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
+        garbage.andNot(retained);
         if (!garbage.isEmpty() || initialLoader.getManifest().getControl().hasGcCandidates()) {
             // The exclusions of an interrupted GC cover only its own candidates. The second mark replaces them.
             StoredValue candidates = publishCandidates(
@@ -70,12 +81,15 @@ final class GarbageCollector {
                     initialLoader.refresh(),
                     garbage,
                     List.of(Mutation.deleteRange(PoolCell.GC_EXCLUSION.getRange())));
-            markMembers();
+            // Whatever becomes reachable from here on is excluded.
+            markMembers(Long.MAX_VALUE);
             markNewObjects(initialObjects, isRequested);
             garbage.andNot(marked);
+            garbage.andNot(retained);
             declareDead(candidates, garbage);
         }
 
+        storeRetainedOnly();
         services.runtime()
                 .getMetrics()
                 .counter("packtable.maintenance.removed.objects")
@@ -83,19 +97,40 @@ final class GarbageCollector {
         return garbage.getCardinality();
     }
 
-    private void markMembers() {
-        new PoolMembers(services, initialLoader.getPoolId())
-                .readAllWithRetainedSources()
-                .forEach(member -> {
-                    if (markedVersions.add(member.getVersion())) {
-                        consistency.checkMember(member);
-                        marked.or(member.getReachable());
-                        if (member.hasReferenceCounts()) {
-                            member.walkRefs(walked);
-                        }
-                    }
-                });
+    /** A deletion or a loss of history moves objects from one of these scans to a later one. */
+    private void markMembers(long markedVersion) {
+        PoolMembers members = new PoolMembers(services, initialLoader.getPoolId());
+        members.readAllWithRetainedSources().forEach(member -> markMember(member, marked, walked));
+        members.readDeleted().forEach(this::markDeletedMember);
         marked.or(walked);
+        retained.or(walkedDeleted);
+        retention.markRetained(initialLoader, retained, markedVersion);
+    }
+
+    private void markMember(RepositoryState member, RoaringBitmap reached, RoaringBitmap walkedClosure) {
+        if (markedVersions.add(member.getVersion())) {
+            consistency.checkMember(member);
+            reached.or(member.getReachable());
+            if (member.hasReferenceCounts()) {
+                member.walkRefs(walkedClosure);
+            }
+        }
+    }
+
+    /** Neither verify nor salvage repairs a deleted member, so a damaged one must not stop the GC of its pool. */
+    private void markDeletedMember(RepositoryState member) {
+        try {
+            markMember(member, retained, walkedDeleted);
+        } catch (DataLossException | DanglingReferenceException e) {
+            if (!member.isDeleted()) {
+                throw e;
+            }
+            LoggerFactory.getLogger(GarbageCollector.class)
+                    .error(
+                            "the deleted repository {} cannot be restored",
+                            member.getRecord().getName(),
+                            e);
+        }
     }
 
     /**
@@ -122,6 +157,29 @@ final class GarbageCollector {
         marked.or(new TreeWalker(loader)
                 .walk(loader.filterByType(unmarked, type -> type == OBJ_TREE), Integer.MAX_VALUE));
         marked.or(quarantined);
+    }
+
+    /** A backup's request names any live object, and is refused these. */
+    private void storeRetainedOnly() {
+        RoaringBitmap numbers = RoaringBitmap.andNot(retained, marked);
+        PoolRead read = services.readPoolOrThrow(initialLoader.getPoolId(), PoolCell.RETAINED_ONLY.createQuery());
+        ObjectLoader loader = read.loader();
+        StoredValue stored = read.cells()
+                .find(PoolCell.RETAINED_ONLY)
+                .map(PoolCell.RETAINED_ONLY::decode)
+                .orElse(StoredValue.getDefaultInstance());
+        if (LostData.tryRead(() -> loader.readBitmap(stored))
+                        .filter(numbers::equals)
+                        .isEmpty()
+                && !new PoolWrite(services, loader.getSnapshot())
+                        .add(
+                                numbers.isEmpty()
+                                        ? Mutation.deleteKey(PoolCell.RETAINED_ONLY.getKey())
+                                        : PoolCell.RETAINED_ONLY.createPut(
+                                                writeBitmap(services.runtime(), services.chunks(), loader, numbers)))
+                        .tryCommit()) {
+            throw new PreemptedException();
+        }
     }
 
     private static StoredValue publishCandidates(

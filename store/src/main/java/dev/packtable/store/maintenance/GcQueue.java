@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +46,9 @@ final class GcQueue {
     private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(30);
     private static final Duration MIN_CLAIM_DURATION = Duration.ofMinutes(1);
 
-    private record Page(List<VersionedCell> notices, List<VersionedCell> dueEntries) {}
+    private record Page(List<VersionedCell> notices, List<VersionedCell> dueEntries, boolean hasDueTimer) {
+        static final Page EMPTY = new Page(List.of(), List.of(), false);
+    }
 
     private final MetadataTable table;
     private final StoreRuntime runtime;
@@ -55,6 +56,7 @@ final class GcQueue {
     private final Duration gracePeriod;
     private final Duration claimDuration;
     private final Predicate<PoolId> collector;
+    private final TimerQueue timers;
 
     /** Front ends with different clocks take each other's claims and leases, and concurrent GCs of one pool preempt each other. */
     private final Set<PoolId> runningPools = ConcurrentHashMap.newKeySet();
@@ -65,7 +67,9 @@ final class GcQueue {
             StoreRuntime runtime,
             BackgroundTasks tasks,
             Duration gracePeriod,
-            Predicate<PoolId> collector) {
+            Predicate<PoolId> collector,
+            TimerQueue timers) {
+        this.timers = timers;
         this.table = table;
         this.runtime = runtime;
         this.tasks = tasks;
@@ -79,24 +83,29 @@ final class GcQueue {
                 Math.clamp(gracePeriod.toMillis() / 2, MIN_POLL_INTERVAL.toMillis(), MAX_POLL_INTERVAL.toMillis()));
     }
 
-    /** Reads each tablet once, and schedules a task for each that has work. */
+    /** Reads each tablet once, and schedules a task for each that has work or a due timer. */
     void pollTablets() {
         if (table.isEnabled(ClusterVersion.V4)) {
             List<ByteString> outboxes = Outbox.listPartitions(table);
-            List<Boolean> results = Parallel.map(runtime, outboxes, this::hasWork);
-            IntStream.range(0, outboxes.size())
-                    .filter(results::get)
-                    .forEach(index -> schedulePage(outboxes.get(index)));
+            List<Page> pages = Parallel.map(runtime, outboxes, this::pollOutbox);
+            for (int index = 0; index < pages.size(); index++) {
+                Page page = pages.get(index);
+                if (page.hasDueTimer()) {
+                    timers.schedulePage(outboxes.get(index));
+                }
+                if (!page.notices().isEmpty() || !page.dueEntries().isEmpty()) {
+                    schedulePage(outboxes.get(index));
+                }
+            }
         }
     }
 
-    private boolean hasWork(ByteString outbox) {
+    private Page pollOutbox(ByteString outbox) {
         try {
-            Page page = readPage(outbox, /* noticeLimit= */ 1, /* entryLimit= */ 1);
-            return !page.notices().isEmpty() || !page.dueEntries().isEmpty();
+            return readPage(outbox, /* noticeLimit= */ 1, /* entryLimit= */ 1);
         } catch (UnavailableException e) {
             LOG.debug("the GC queue in {} is delayed", outbox.toStringUtf8(), e);
-            return false;
+            return Page.EMPTY;
         }
     }
 
@@ -124,13 +133,15 @@ final class GcQueue {
                         List.of(
                                 new RangeQuery(QueueCells.NOTICES, 0, noticeLimit),
                                 new RangeQuery(past, 0, entryLimit),
-                                new RangeQuery(implausible, 0, entryLimit)))
+                                new RangeQuery(implausible, 0, entryLimit),
+                                timers.createPollQuery()))
                 .cells();
         return new Page(
                 cells.getFirst(),
                 Stream.concat(cells.get(1).stream(), cells.get(2).stream())
                         .limit(entryLimit)
-                        .toList());
+                        .toList(),
+                !cells.getLast().isEmpty());
     }
 
     /** Gives each pool one entry for all its notices of a grace period. A marker's entry starts after the marker was read. */

@@ -50,6 +50,7 @@ public final class Maintenance {
     private final BackgroundTasks tasks;
     private final OverlayMerger overlayMerger;
     private final Compactor compactor;
+    private final HistoryRetention retention;
     private final Set<PoolId> collectingPools = ConcurrentHashMap.newKeySet();
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
@@ -61,12 +62,14 @@ public final class Maintenance {
             StoreOptions options,
             MemoryBudget memory,
             Consumer<PoolId> interruptedWorkResolver,
-            List<Consumer<SweepSlice>> expirers) {
+            List<Consumer<SweepSlice>> expirers,
+            TimerQueue.Handler timerHandler) {
         this.runtime = runtime;
         this.options = options;
         this.services = services;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
+        retention = new HistoryRetention(services, options.retentionPeriod());
         overlayMerger = new OverlayMerger(services, tasks, options.isMaintenanceAutomatic());
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
         compactor = new Compactor(
@@ -78,8 +81,13 @@ public final class Maintenance {
             SweepScheduler sweeps = new SweepScheduler(
                     tables, services, options, tasks, rows -> createScan(tables.chunks(), rows), expirers);
             tasks.scheduleRecurring("sweep", sweeps.getCheckInterval(), sweeps::sweepDueSlices);
-            GcQueue queue =
-                    new GcQueue(tables.metadata(), runtime, tasks, options.gracePeriod(), this::tryCollectIfDue);
+            GcQueue queue = new GcQueue(
+                    tables.metadata(),
+                    runtime,
+                    tasks,
+                    options.gracePeriod(),
+                    this::tryCollectIfDue,
+                    new TimerQueue(tables.metadata(), runtime, tasks, timerHandler));
             tasks.scheduleRecurring("poll the GC queue", queue.getPollInterval(), queue::pollTablets);
         }
     }
@@ -174,7 +182,11 @@ public final class Maintenance {
     }
 
     public PoolMaintenance createPoolMaintenance(PoolId pool) {
-        return new PoolMaintenance(services, runtime, pool, compactor);
+        return new PoolMaintenance(services, runtime, pool, compactor, retention);
+    }
+
+    public HistoryRetention getRetention() {
+        return retention;
     }
 
     private void scheduleCompaction(ObjectLoader loader) {

@@ -22,7 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs compaction and GC on one pool, under its leases. Thread-safe. */
-public record PoolMaintenance(StoreServices services, StoreRuntime runtime, PoolId poolId, Compactor compactor) {
+public record PoolMaintenance(
+        StoreServices services, StoreRuntime runtime, PoolId poolId, Compactor compactor, HistoryRetention retention) {
     private static final Logger LOG = LoggerFactory.getLogger(PoolMaintenance.class);
     private static final double AUTOMATIC_GARBAGE_FRACTION = 0.1;
 
@@ -38,17 +39,22 @@ public record PoolMaintenance(StoreServices services, StoreRuntime runtime, Pool
     }
 
     /**
-     * Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. Returns false if GC is
+     * Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members, not even retained ones. Returns false if GC is
      * still due, because of other maintenance.
      */
     boolean collectIfDue() {
         RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
-        PoolRead read = services.readPool(poolId, anyMember, PoolCell.GARBAGE.createQuery())
+        PoolRead read = services.readPool(
+                        poolId,
+                        anyMember,
+                        new RangeQuery(PoolCell.DELETED_REPOSITORY.getRange(), 0, 1),
+                        PoolCell.GARBAGE.createQuery())
                 .orElse(null);
         if (read == null) {
             return true;
         }
-        if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
+        if (read.cells().list(PoolCell.REPOSITORY).isEmpty()
+                && read.cells().list(PoolCell.DELETED_REPOSITORY).isEmpty()) {
             // A callback may still read the quarantine of a repository that was detached.
             boolean isUnused = OpenQuarantines.listCells(runtime, services.metadata(), read.loader())
                     .isEmpty();
@@ -99,7 +105,7 @@ public record PoolMaintenance(StoreServices services, StoreRuntime runtime, Pool
     private int collectGarbage(boolean isRequested) {
         return PoolTransaction.call(runtime, "GC", _ -> {
             try {
-                return Optional.of(new GarbageCollector(services, readPool()).collect(isRequested));
+                return Optional.of(new GarbageCollector(services, readPool(), retention).collect(isRequested));
             } catch (GarbageCollector.PreemptedException _) {
                 LOG.debug("other maintenance of pool {} preempted GC", poolId);
                 return Optional.empty();
@@ -142,9 +148,10 @@ public record PoolMaintenance(StoreServices services, StoreRuntime runtime, Pool
     /** Only a tablet recovery can give a pool without members one again. The sweep deletes its index cells. */
     private void deletePool(ObjectLoader loader) {
         services.metadata().checkSchema(poolId);
-        Condition hasNoMember = new Condition.NoneNewer(PoolCell.REPOSITORY.getRange(), 0);
-        services.metadata()
-                .write(loader.getPoolId(), List.of(hasNoMember), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        List<Condition> hasNoMember = List.of(
+                new Condition.NoneNewer(PoolCell.REPOSITORY.getRange(), 0),
+                new Condition.NoneNewer(PoolCell.DELETED_REPOSITORY.getRange(), 0));
+        services.metadata().write(loader.getPoolId(), hasNoMember, List.of(Mutation.deleteRange(KeyRange.ALL)));
     }
 
     private ObjectLoader readPool() {

@@ -39,6 +39,20 @@ public record PoolMembers(StoreServices services, PoolId pool) {
                 .filter(state -> !state.hasMoved() || state.getRecord().hasRetainedSource());
     }
 
+    /** Returns the deleted members that are retained, and perhaps some that are restored meanwhile. */
+    Stream<RepositoryState> readDeleted() {
+        return readPages(
+                        PoolCell.DELETED_REPOSITORY.getRange(),
+                        services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+                .flatMap(cells -> RepositoryState.readAllWithDeleted(services, pool, listMembers(cells)).stream());
+    }
+
+    /** Returns all cells of {@code kind}. */
+    public Stream<VersionedCell> readCells(PoolCell<?> kind) {
+        return readPages(kind.getRange(), services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+                .flatMap(List::stream);
+    }
+
     /** Like {@link #forEach}, but repeats a visit whose state was stale, unless that member has left the pool. */
     public void forEachRetrying(Consumer<RepositoryState> visitor) {
         forEach(member -> new Backoff(
@@ -54,8 +68,7 @@ public record PoolMembers(StoreServices services, PoolId pool) {
 
     /** Returns the members whose record {@code isSelected}, with the pointers of detaches. It reads no refs. */
     public Stream<MemberId> readIds(Predicate<RepositoryRecord> isSelected) {
-        return readPages(PoolCell.REPOSITORY.getRange(), services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
-                .flatMap(List::stream)
+        return readCells(PoolCell.REPOSITORY)
                 .filter(cell -> isSelected.test(PoolCell.REPOSITORY.decode(cell)))
                 .map(cell -> new MemberId(pool, PoolCell.parseMember(cell.key())));
     }
@@ -99,9 +112,10 @@ public record PoolMembers(StoreServices services, PoolId pool) {
     }
 
     private List<RepositoryState> readStates(List<VersionedCell> cells) {
-        return RepositoryState.readAdjacent(
-                services,
-                pool,
-                cells.stream().map(cell -> PoolCell.parseMember(cell.key())).toList());
+        return RepositoryState.readAdjacent(services, pool, listMembers(cells));
+    }
+
+    private static List<Long> listMembers(List<VersionedCell> cells) {
+        return cells.stream().map(cell -> PoolCell.parseMember(cell.key())).toList();
     }
 }

@@ -10,6 +10,7 @@ import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.RetentionRecord;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.SettingsChangeRecord;
 import dev.packtable.store.proto.SizeCheckpoint;
@@ -61,15 +62,25 @@ public final class PoolCell<T> {
     public static final PoolCell<ByteString> PENDING_FORK = define('b', bytes -> bytes, bytes -> bytes, null);
 
     /** By member: its settings and ref snapshots. */
-    public static final PoolCell<RepositoryRecord> REPOSITORY = defineRecord(
-            'r',
-            RepositoryRecord.parser(),
-            record -> Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                    .flatMap(snapshot -> Stream.of(
-                            snapshot.getLayersList(),
-                            snapshot.getLayerIndexesList(),
-                            List.of(snapshot.getReachable(), snapshot.getCountBits(), snapshot.getFlippedBits())))
-                    .flatMap(List::stream));
+    public static final PoolCell<RepositoryRecord> REPOSITORY =
+            defineRecord('r', RepositoryRecord.parser(), PoolCell::listSnapshotValues);
+
+    /** By member: replaces its {@link #REPOSITORY} cell while it is deleted and retained. Since cluster version 4. */
+    public static final PoolCell<RepositoryRecord> DELETED_REPOSITORY =
+            defineRecord('i', RepositoryRecord.parser(), PoolCell::listSnapshotValues);
+
+    /** By member: its {@link #RETENTION} cell may lack a loss of history, or a change of the retention period. Since cluster version 4. */
+    public static final PoolCell<ByteString> UNFOLDED_LOSS = define('h', bytes -> bytes, bytes -> bytes, null);
+
+    /** By member: the history that its refs have lost, and that GC keeps. Since cluster version 4. */
+    public static final PoolCell<RetentionRecord> RETENTION = defineRecord(
+            'j',
+            RetentionRecord.parser(),
+            record -> record.getBucketsList().stream()
+                    .flatMap(bucket -> Stream.of(bucket.getOldTargets(), bucket.getObjects())));
+
+    /** The objects that only retention kept in the last GC. Since cluster version 4. */
+    public static final PoolCell<StoredValue> RETAINED_ONLY = defineRecord('R', StoredValue.parser(), Stream::of);
 
     /** By member and ref name: a value that overrides the repository's snapshots. */
     public static final PoolCell<RefRecord> REF = defineRecord('o', RefRecord.parser(), null);
@@ -120,8 +131,18 @@ public final class PoolCell<T> {
     public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
 
     /** The kinds whose suffix starts with a member, except {@link #QUARANTINE_KINDS}. */
-    public static final List<PoolCell<?>> MEMBER_KINDS =
-            List.of(REPOSITORY, REF, MERGE_MARK, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE);
+    public static final List<PoolCell<?>> MEMBER_KINDS = List.of(
+            REPOSITORY,
+            REF,
+            MERGE_MARK,
+            REF_LOG,
+            LARGE_REF_LOG,
+            REF_LOG_ARCHIVE,
+            SETTINGS_CHANGE,
+            SIZE,
+            DELETED_REPOSITORY,
+            UNFOLDED_LOSS,
+            RETENTION);
 
     /** The kinds whose suffix starts with a member and a time. They outlast a detach. */
     public static final List<PoolCell<?>> QUARANTINE_KINDS = List.of(QUARANTINE, QUARANTINE_PROBE);
@@ -156,6 +177,15 @@ public final class PoolCell<T> {
     private static <T extends Message> PoolCell<T> defineRecord(
             char prefix, Parser<T> parser, @Nullable Function<T, Stream<StoredValue>> references) {
         return define(prefix, bytes -> Codecs.parseRecord(parser, bytes), Message::toByteString, references);
+    }
+
+    private static Stream<StoredValue> listSnapshotValues(RepositoryRecord record) {
+        return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
+                .flatMap(snapshot -> Stream.of(
+                        snapshot.getLayersList(),
+                        snapshot.getLayerIndexesList(),
+                        List.of(snapshot.getReachable(), snapshot.getCountBits(), snapshot.getFlippedBits())))
+                .flatMap(List::stream);
     }
 
     /** Returns all kinds in key order. */

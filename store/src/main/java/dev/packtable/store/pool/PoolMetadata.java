@@ -14,6 +14,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.StorageTime;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
@@ -104,6 +105,16 @@ public final class PoolMetadata {
         return MetadataTable.getGeneration(
                         read(pool, PoolCell.CONTROL.createQuery()).getVersion())
                 != MetadataTable.getGeneration(version);
+    }
+
+    /** See {@link MetadataTable#readTime}. */
+    public StorageTime readTime() {
+        return table.readTime();
+    }
+
+    /** See {@link MetadataTable#estimateTime}. */
+    public StorageTime estimateTime() {
+        return table.estimateTime();
     }
 
     /** See {@link MetadataTable#isOnAllReplicas}. */

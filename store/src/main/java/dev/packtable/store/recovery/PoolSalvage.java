@@ -44,7 +44,7 @@ import org.roaringbitmap.RoaringBitmap;
  *   <li>Verify the rest, and find every ref that reaches an unverified object.
  *   <li>Save the readable objects that those refs will lose, since one lost object can cut off a long history.
  *   <li>Move the refs, and save any other object that has no ref.
- *   <li>Run GC. The lost objects and all that reach them die, so a push that brings them again stores them as new.
+ *   <li>End all retention, and run GC. The lost objects and all that reach them die, so a push that brings them again stores them as new.
  *   <li>Repeat until nothing is left to repair, which covers the pushes and forks that ran meanwhile.
  * </ol>
  */
@@ -77,13 +77,13 @@ final class PoolSalvage {
                         new SalvagedRepository(name, Set.of(SalvagedRepository.Loss.OBJECT_NUMBERS), List.of())));
     }
 
-    void salvage() {
+    void salvage(Runnable retentionEnder) {
         try (uncachedServices) {
-            repairUntilIntact();
+            repairUntilIntact(retentionEnder);
         }
     }
 
-    private void repairUntilIntact() {
+    private void repairUntilIntact(Runnable retentionEnder) {
         int previousRepairCount;
         do {
             previousRepairCount = repairCount;
@@ -103,6 +103,7 @@ final class PoolSalvage {
                 }
                 saveObjects(history.listUnreferenced());
             }
+            retentionEnder.run();
             maintenance.runOnRequest(/* shouldCollect= */ true, /* shouldCompact= */ false, ProgressListener.NONE);
         } while (repairCount > previousRepairCount);
     }

@@ -25,9 +25,14 @@ public record Recovery(Maintenance maintenance, BiConsumer<RepositoryState, Prog
                 .runTasks(tasks.contains(MaintenanceTask.GC), tasks.contains(MaintenanceTask.COMPACT));
     }
 
-    /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */
+    /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. A damaged pool can retain nothing, so it then runs {@code retentionEnder}. */
     public void salvagePool(
-            PoolId pool, Supplier<Stream<Event>> eventReader, ProgressListener progress, SalvageListener listener) {
-        new PoolSalvage(maintenance.createPoolMaintenance(pool), eventReader, progress, listener).salvage();
+            PoolId pool,
+            Supplier<Stream<Event>> eventReader,
+            ProgressListener progress,
+            SalvageListener listener,
+            Runnable retentionEnder) {
+        new PoolSalvage(maintenance.createPoolMaintenance(pool), eventReader, progress, listener)
+                .salvage(retentionEnder);
     }
 }

@@ -16,25 +16,29 @@ import dev.packtable.table.Mutation;
 public final class EventMarks {
     private EventMarks() {}
 
-    /** Returns the mark for the write that first stores {@code record}. */
+    /** Returns the mark for the write that creates or restores {@code id} with {@code record}. */
     public static Mutation markCreation(StoreServices services, MemberId id, RepositoryRecord record) {
-        return createPut(describeSource(id, record), services.runtime().getEpochMillis(), /* isDeleted= */ false);
+        return createPut(
+                startMark(describeSource(id, record), services.runtime().getEpochMillis()));
     }
 
     /** For the write that leaves a pointer to {@code copyId}. The mark then leads there without the pointer. */
     public static void markDetach(PoolWrite write, RepositoryState source, MemberId copyId) {
         addMark(
                 write,
-                describeSource(source).toBuilder().setMemberId(copyId.toBytes()).build(),
-                /* isDeleted= */ false);
+                describeSource(source).toBuilder().setMemberId(copyId.toBytes()).build());
     }
 
     public static void markDeletion(PoolWrite write, RepositoryState state) {
-        addMark(write, describeSource(state), /* isDeleted= */ true);
+        if (write.writesEventMarks()) {
+            write.add(createPut(startMark(describeSource(state), write.getEpochMillis())
+                    .setIsDeleted(true)
+                    .setRestoreSequence(state.getRecord().getRestoration().getSequence())));
+        }
     }
 
     static void markChange(PoolWrite write, RepositoryState state) {
-        addMark(write, describeSource(state), /* isDeleted= */ false);
+        addMark(write, describeSource(state));
     }
 
     /** Returns the start of the keys of all repositories that have had {@code repositoryId}. */
@@ -55,19 +59,20 @@ public final class EventMarks {
                 .build();
     }
 
-    private static void addMark(PoolWrite write, EventSource source, boolean isDeleted) {
+    private static void addMark(PoolWrite write, EventSource source) {
         if (write.writesEventMarks()) {
-            write.add(createPut(source, write.getEpochMillis(), isDeleted));
+            write.add(createPut(startMark(source, write.getEpochMillis())));
         }
     }
 
-    private static Mutation createPut(EventSource source, long epochMillis, boolean isDeleted) {
-        EventMark mark = EventMark.newBuilder()
-                .setSource(source)
-                .setEpochMillis(epochMillis)
-                .setIsDeleted(isDeleted)
-                .build();
+    private static EventMark.Builder startMark(EventSource source, long epochMillis) {
+        return EventMark.newBuilder().setSource(source).setEpochMillis(epochMillis);
+    }
+
+    private static Mutation createPut(EventMark.Builder mark) {
+        EventSource source = mark.getSource();
         return new Mutation.PutInOutbox(
-                getKeyPrefix(source.getRepositoryId()).concat(source.getCreatedAs()), mark.toByteString());
+                getKeyPrefix(source.getRepositoryId()).concat(source.getCreatedAs()),
+                mark.build().toByteString());
     }
 }

@@ -19,6 +19,7 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
@@ -92,6 +93,9 @@ public final class RefLog {
                 .setEpochMillis(runtime.getEpochMillis())
                 .setSubject(subject);
         ObjectFormat format = state.getLoader().getObjectFormat();
+        if (services.metadata().isEnabled(ClusterVersion.V4)) {
+            record.setStorageOffsetMillis(services.metadata().estimateTime().latestMillis() - record.getEpochMillis());
+        }
         for (RefCommand command : commands) {
             record.addUpdates(RefLogRecord.Update.newBuilder()
                     .setName(Codecs.encodeRefName(command.name()))
@@ -118,13 +122,16 @@ public final class RefLog {
         return write;
     }
 
-    /** Starts the write that empties the log. Rewriting the record fences a concurrent detach, or an archive of release 0.3.0. */
+    /** Starts the write that empties the log and ends its retention. Rewriting the record fences a concurrent detach, or an archive of release 0.3.0. */
     public static PoolWrite startClearing(RepositoryState state) {
         long member = state.getId().member();
         return state.replaceRecord(requireUnchanged(state.startWrite(), state), state.getRecord())
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange(member)))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange(member)))
-                .add(Mutation.deleteKey(PoolCell.REF_LOG_ARCHIVE.getKey(member)));
+                .add(Mutation.deleteKey(PoolCell.REF_LOG_ARCHIVE.getKey(member)))
+                .add(Mutation.deleteKey(PoolCell.UNFOLDED_LOSS.getKey(member)))
+                .add(Mutation.deleteKey(PoolCell.RETENTION.getKey(member)))
+                .add(PoolCell.GARBAGE.createPut(ByteString.EMPTY));
     }
 
     /** See {@link dev.packtable.store.Repository#readRefLog}. */
@@ -158,6 +165,18 @@ public final class RefLog {
                 .filter(recent -> toSequence(recent.cell().version()) > afterSequence)
                 .map(recent -> readRecord(recent, memoryReserver));
         return Stream.concat(archived, unarchived);
+    }
+
+    /** Like {@link #streamRecords}, the newest first. */
+    public Stream<RefLogRecord> streamRecordsReversed(long afterSequence) {
+        Stream<RefLogRecord> unarchived = recentCells.reversed().stream()
+                .filter(recent -> toSequence(recent.cell().version()) > afterSequence)
+                .map(recent -> readRecord(recent, _ -> {}));
+        Stream<RefLogRecord> archived = RefLogPages.streamRecordPagesReversed(state.getLoader(), archive, afterSequence)
+                .map(page -> Codecs.parseRecord(RefLogPage.parser(), readValue(page.getRecords(), _ -> {})))
+                .flatMap(page -> page.getRecordsList().reversed().stream())
+                .filter(record -> record.getSequence() > afterSequence);
+        return Stream.concat(unarchived, archived);
     }
 
     /** Returns 0 for an empty log. It reads no chunk. */
@@ -270,6 +289,11 @@ public final class RefLog {
     /** Returns the position in the log of {@code state} that corresponds to a {@code version} of its pool. */
     public static long toSequence(RepositoryState state, long version) {
         return state.getRecord().getSequenceOffset() + version;
+    }
+
+    /** Returns a sequence that is at least those of the records in {@code state}, and below all later ones. */
+    public static long getEndSequence(RepositoryState state) {
+        return toSequence(state, state.getLoader().getManifest().getVersion());
     }
 
     private static RefLogEntry toEntry(RefLogRecord record) {

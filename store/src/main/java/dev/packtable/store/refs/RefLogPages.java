@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,18 @@ public final class RefLogPages {
 
     /** Returns the pages of records that end after {@code afterSequence}. It reads an index only when the stream reaches it. */
     static Stream<Page> streamRecordPages(ObjectLoader loader, RefLogArchive archive, long afterSequence) {
-        Deque<Page> pending = new ArrayDeque<>(archive.getPagesList());
-        return Stream.generate(() -> takeRecordPage(loader, pending, afterSequence))
+        return streamRecordPages(loader, archive, afterSequence, UnaryOperator.identity());
+    }
+
+    /** Like {@link #streamRecordPages}, the newest first. */
+    static Stream<Page> streamRecordPagesReversed(ObjectLoader loader, RefLogArchive archive, long afterSequence) {
+        return streamRecordPages(loader, archive, afterSequence, List::reversed);
+    }
+
+    private static Stream<Page> streamRecordPages(
+            ObjectLoader loader, RefLogArchive archive, long afterSequence, UnaryOperator<List<Page>> order) {
+        Deque<Page> pending = new ArrayDeque<>(order.apply(archive.getPagesList()));
+        return Stream.generate(() -> takeRecordPage(loader, pending, afterSequence, order))
                 .takeWhile(Objects::nonNull);
     }
 
@@ -75,7 +86,8 @@ public final class RefLogPages {
         return RefLogArchive.newBuilder().addAllPages(pages).build();
     }
 
-    private static @Nullable Page takeRecordPage(ObjectLoader loader, Deque<Page> pending, long afterSequence) {
+    private static @Nullable Page takeRecordPage(
+            ObjectLoader loader, Deque<Page> pending, long afterSequence, UnaryOperator<List<Page>> order) {
         while (!pending.isEmpty()) {
             Page page = pending.removeFirst();
             if (page.getLastSequence() <= afterSequence) {
@@ -84,7 +96,7 @@ public final class RefLogPages {
             if (page.getLevel() == 0) {
                 return page;
             }
-            readIndex(loader, page).reversed().forEach(pending::addFirst);
+            order.apply(readIndex(loader, page)).reversed().forEach(pending::addFirst);
         }
         return null;
     }

@@ -41,11 +41,16 @@ record RepositoryCells(
 
     /** Parses the answer to {@link #createQueries} without known cells. Returns nothing if {@code member} does not exist. */
     static Optional<RepositoryCells> parse(PoolCells read, long member) {
-        return read.find(PoolCell.REPOSITORY, member)
+        return parse(read, member, PoolCell.REPOSITORY);
+    }
+
+    /** Like {@link #parse(PoolCells, long)}, with the record in a cell of {@code recordKind}. */
+    static Optional<RepositoryCells> parse(PoolCells read, long member, PoolCell<RepositoryRecord> recordKind) {
+        return read.find(recordKind, member)
                 .map(cell -> new RepositoryCells(
                         read.getVersion(),
                         cell,
-                        PoolCell.REPOSITORY.decode(cell),
+                        recordKind.decode(cell),
                         OverlayRefs.EMPTY.putAll(read.list(PoolCell.REF, member)),
                         findMark(read, member).orElse(null)));
     }

@@ -3,6 +3,7 @@ package dev.packtable.store.refs;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PushPause;
@@ -35,6 +36,22 @@ record RepositoryReader(StoreServices services, PoolId pool) {
             }
         }
         return readChanges(members, known);
+    }
+
+    /** Like {@link #readAll}, with the deleted members. */
+    List<RepositoryState> readAllWithDeleted(List<Long> members) {
+        List<RangeQuery> queries = new ArrayList<>();
+        for (long member : members) {
+            queries.addAll(RepositoryCells.createQueries(member, null));
+            queries.add(PoolCell.DELETED_REPOSITORY.createQuery(member));
+        }
+        return services.readPool(pool, queries.toArray(RangeQuery[]::new)).stream()
+                .flatMap(read -> members.stream()
+                        .flatMap(member -> RepositoryCells.parse(read.cells(), member)
+                                .or(() -> RepositoryCells.parse(read.cells(), member, PoolCell.DELETED_REPOSITORY))
+                                .stream())
+                        .map(cells -> new RepositoryState(services, read.loader(), cells, /* isPushPaused= */ false)))
+                .toList();
     }
 
     /** Reads one range per kind of cell. On disk, each range costs a seek, even if it is empty. */

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.Lifetime;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -24,6 +25,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.RemovedObjects;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.Deletion;
 import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
@@ -41,6 +43,8 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -126,6 +130,17 @@ public final class RepositoryState {
     /** Reads a repository with one linearizable read. */
     public static Optional<RepositoryState> read(StoreServices services, MemberId id) {
         return readAll(services, id.pool(), List.of(id.member())).stream().findFirst();
+    }
+
+    /** Like {@link #read}, but also finds a repository that {@link #isDeleted}. */
+    public static Optional<RepositoryState> readWithDeleted(StoreServices services, MemberId id) {
+        return readAllWithDeleted(services, id.pool(), List.of(id.member())).stream()
+                .findFirst();
+    }
+
+    /** Like {@link #readWithDeleted}, for several {@code members} at one instant. */
+    public static List<RepositoryState> readAllWithDeleted(StoreServices services, PoolId poolId, List<Long> members) {
+        return new RepositoryReader(services, poolId).readAllWithDeleted(members);
     }
 
     /** Reads those of {@code members} that exist, at one instant. */
@@ -249,6 +264,11 @@ public final class RepositoryState {
         return cells.isBusy();
     }
 
+    /** Returns whether this repository is deleted and retained. Only {@link #readWithDeleted} returns such a state. */
+    public boolean isDeleted() {
+        return record.hasDeletion();
+    }
+
     public boolean hasMoved() {
         return !record.getMovedTo().isEmpty();
     }
@@ -266,7 +286,10 @@ public final class RepositoryState {
                         .map(Codecs::decodeRefName)
                         .toList(),
                 record.getMaxSizeBytes(),
-                record.getHasUnconfirmedSettings());
+                record.getHasUnconfirmedSettings(),
+                new Lifetime(
+                        record.hasRetentionSeconds() ? Duration.ofSeconds(record.getRetentionSeconds()) : null,
+                        record.hasExpiryEpochMillis() ? Instant.ofEpochMilli(record.getExpiryEpochMillis()) : null));
     }
 
     public RepositoryVersion getVersion() {
@@ -544,14 +567,35 @@ public final class RepositoryState {
     }
 
     /** Like {@link #startWrite}, but this record may have changed. */
-    PoolWrite startPoolWrite() {
+    public PoolWrite startPoolWrite() {
         return new PoolWrite(services, loader.getSnapshot())
                 .require(new Condition.SameGeneration(loader.getManifest().getVersion()));
     }
 
     /** Starts a write that deletes all cells of this repository. */
     public PoolWrite startRemoval() {
-        PoolWrite write = startMove();
+        return addQuarantineDeletions(startMove());
+    }
+
+    /** Starts a write that hides this repository from {@link #read}, and keeps its settings, refs, ref log and objects. */
+    public PoolWrite startRetainedDeletion(Deletion deletion) {
+        return addQuarantineDeletions(startWrite())
+                .add(PushPause.createDeletion(id))
+                .add(Mutation.deleteRange(PoolCell.MERGE_MARK.getRange(id.member())))
+                .add(Mutation.deleteKey(cells.recordCell().key()))
+                .add(PoolCell.DELETED_REPOSITORY.createPut(
+                        record.toBuilder().setDeletion(deletion).build(), id.member()));
+    }
+
+    /** Starts a write that undoes {@link #startRetainedDeletion}. A running GC may have missed both cells. */
+    public PoolWrite startRestore(RepositoryRecord newRecord) {
+        return startWrite()
+                .excludeFromGc(this::getReachable)
+                .add(Mutation.deleteKey(cells.recordCell().key()))
+                .add(createRecordPut(newRecord));
+    }
+
+    private PoolWrite addQuarantineDeletions(PoolWrite write) {
         PoolCell.QUARANTINE_KINDS.forEach(kind -> write.add(Mutation.deleteRange(kind.getRange(id.member()))));
         return write;
     }

@@ -73,7 +73,17 @@ record Detacher(
                 tryResolveOutcome(copyId.pool());
             }
         });
+        foldLosses(copyId);
         return copyId.pool();
+    }
+
+    /** Until the next GC did this, a restore would search the whole retention period of the ref log. */
+    private void foldLosses(MemberId copyId) {
+        try {
+            maintenance.getRetention().foldIfDue(copyId);
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LOG.debug("the next GC records the retained history of {}", copyId, e);
+        }
     }
 
     /** Finishes the detaches into and out of {@code pool} whose front ends have died. */
@@ -94,18 +104,21 @@ record Detacher(
 
     private void moveRepository(RepositoryState source, MemberId copyId, ProgressListener progress) {
         long chunkGeneration = services.chunks().getGeneration();
-        RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
+        RepositoryRecord.Builder unrestricted = RepositoryRecord.newBuilder()
                 .setName(source.getRecord().getName())
                 .setDefaultBranch(source.getRecord().getDefaultBranch())
-                .setAllowForcePush(true)
-                .build();
+                .setAllowForcePush(true);
+        if (source.getRecord().hasRetentionSeconds()) {
+            unrestricted.setRetentionSeconds(source.getRecord().getRetentionSeconds());
+        }
         List<Mutation> cells =
                 new ArrayList<>(PoolSnapshot.listInitialCells(source.getLoader().getObjectFormat()));
-        cells.add(PoolCell.REPOSITORY.createPut(unrestricted, copyId.member()));
+        cells.add(PoolCell.REPOSITORY.createPut(unrestricted.build(), copyId.member()));
         cells.add(new Mutation.Put(
                 PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));
         var creation = (WriteResult.Applied) services.metadata().write(copyId.pool(), List.of(), cells);
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
+        LostHistoryCopier losses = new LostHistoryCopier(maintenance.getRetention(), runtime);
         PoolTransaction.run(runtime, "detaching", transaction -> {
             if (transaction.isRetry()) {
                 runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
@@ -115,6 +128,7 @@ record Detacher(
                     copyId,
                     chunkGeneration,
                     unfenced,
+                    losses,
                     transaction,
                     progress);
         });
@@ -125,17 +139,20 @@ record Detacher(
             MemberId copyId,
             long chunkGeneration,
             Condition unfenced,
+            LostHistoryCopier losses,
             PoolTransaction transaction,
             ProgressListener progress) {
-        RepositoryState copy = new RefCopier(
-                        services,
-                        source,
-                        () -> readCopy(copyId),
-                        pushes.forStoredPacks(),
-                        trailers,
-                        memory.getMaxRefCount(),
-                        progress)
-                .copyRefs();
+        RefCopier refs = new RefCopier(
+                services,
+                source,
+                () -> readCopy(copyId),
+                pushes.forStoredPacks(),
+                trailers,
+                memory.getMaxRefCount(),
+                progress);
+        refs.copyRefs();
+        losses.copyLosses(source, refs, memory.getMaxRefCount());
+        RepositoryState copy = refs.getCopy();
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setCreatedAs(source.getCreatedAs())
                 .setSharedRefs(copy.getRecord().getSharedRefs())
@@ -143,7 +160,10 @@ record Detacher(
                 .setSequenceOffset(source.getRecord().getSequenceOffset()
                         + source.getLoader().getManifest().getVersion())
                 .build();
-        boolean isCopied = SettingsChanges.copyChanges(copy.replaceRecord(copy.startWrite(), record), source, copyId)
+        PoolWrite completion = copy.replaceRecord(copy.startWrite(), record);
+        maintenance.getRetention().copyRetention(completion, source, copyId);
+        Deleter.addExpiryTimer(completion::add, copyId, record);
+        boolean isCopied = SettingsChanges.copyChanges(completion, source, copyId)
                 .require(unfenced)
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange()))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))

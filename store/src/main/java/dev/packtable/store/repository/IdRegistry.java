@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.refs.RepositoryState;
@@ -41,7 +42,7 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
             return List.of();
         }
         backfillIds();
-        return replaceReservation(restoredId, member);
+        return replaceReservation(restoredId, member, /* mayPurge= */ true);
     }
 
     /** Points the ID of {@code state} to it, unless it already leads to a repository. Returns that repository. */
@@ -50,7 +51,7 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
         Optional<RepositoryState> holder = findHolder(id);
         if (holder.isEmpty()) {
             try {
-                var _ = replaceReservation(id, state.getId());
+                var _ = replaceReservation(id, state.getId(), /* mayPurge= */ false);
             } catch (NameTakenException _) {
                 return findHolder(id);
             }
@@ -83,20 +84,20 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
         }
     }
 
-    private List<Condition> replaceReservation(String restoredId, MemberId member) {
+    private List<Condition> replaceReservation(String restoredId, MemberId member, boolean mayPurge) {
         for (Backoff backoff = new Backoff(services.runtime(), "reserving the ID " + restoredId);
                 ;
                 backoff.awaitRetry()) {
             Optional<VersionedCell> cell = readCell(restoredId);
             Optional<NameReservation> previous = cell.map(IdRegistry::parseReservation);
             MemberId holder = getTarget(restoredId, cell);
-            checkUnused(restoredId, holder);
+            requireUnused(restoredId, holder, mayPurge);
 
             if (previous.isPresent()) {
                 Mutation fence = PoolCell.NAME_FENCE.createPut(
                         ByteString.EMPTY, previous.get().getNonce());
                 services.metadata().write(holder.pool(), List.of(), List.of(fence));
-                checkUnused(restoredId, holder);
+                requireUnused(restoredId, holder, mayPurge);
             }
             long nonce = services.runtime().getRandom().nextLong();
             if (tryReplace(restoredId, cell, member, nonce)) {
@@ -105,25 +106,24 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
         }
     }
 
-    /**
-     * Must precede the deletion of {@code state}, which proves that the reservation is not that of a later restore. Returns the task
-     * to run after the commit, which never throws.
-     */
-    Runnable startRelease(RepositoryState state) {
-        String id = state.getPublicId();
-        Optional<VersionedCell> cell = state.hasForeignId() && metadata.isEnabled(ClusterVersion.V4)
-                ? readCell(id).filter(found -> getTarget(id, Optional.of(found)).equals(state.getId()))
-                : Optional.empty();
-        return () -> cell.ifPresent(found -> {
-            try {
-                metadata.write(
-                        getPartition(id),
-                        List.of(Condition.requireUnchanged(found)),
-                        List.of(Mutation.deleteKey(found.key())));
-            } catch (UnavailableException | UnknownOutcomeException e) {
-                LoggerFactory.getLogger(IdRegistry.class).debug("the reservation of the ID {} stays", id, e);
+    /** Removes the reservation that points {@code id} to {@code member}, whose cells are deleted for good. Never throws. */
+    void releaseId(String id, MemberId member) {
+        try {
+            if (!ByteString.fromHex(id).equals(member.toBytes()) && metadata.isEnabled(ClusterVersion.V4)) {
+                readCell(id)
+                        .filter(cell -> getTarget(id, Optional.of(cell)).equals(member))
+                        .ifPresent(cell -> metadata.write(
+                                getPartition(id),
+                                List.of(Condition.requireUnchanged(cell)),
+                                List.of(Mutation.deleteKey(cell.key()))));
             }
-        });
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LoggerFactory.getLogger(IdRegistry.class).debug("the reservation of the ID {} stays", id, e);
+        }
+    }
+
+    Optional<RepositoryState> findDeleted(String id) {
+        return findHolder(id, getTarget(id, readCell(id))).filter(RepositoryState::isDeleted);
     }
 
     /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */
@@ -138,14 +138,25 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
                 });
     }
 
-    private void checkUnused(String id, MemberId holder) {
-        findHolder(id, holder).ifPresent(state -> {
-            throw new NameTakenException(state.getSettings().name(), id);
-        });
+    /** A deleted repository keeps {@code id} unless it is purged, since a restore would otherwise give that to a second one. */
+    private void requireUnused(String id, MemberId holder, boolean mayPurge) {
+        PoolTransaction.run(
+                services.runtime(),
+                "reserving the ID " + id,
+                _ -> findHolder(id, holder).stream().allMatch(state -> {
+                    if (!state.isDeleted() || !mayPurge) {
+                        throw new NameTakenException(state.getSettings().name(), id);
+                    }
+                    try {
+                        return state.startRemoval().tryCommit();
+                    } catch (UnknownOutcomeException e) {
+                        throw new UnavailableException("storage did not confirm the purge of the repository " + id, e);
+                    }
+                }));
     }
 
     private Optional<RepositoryState> findHolder(String id) {
-        return findHolder(id, getTarget(id, readCell(id)));
+        return findHolder(id, getTarget(id, readCell(id))).filter(state -> !state.isDeleted());
     }
 
     private Optional<RepositoryState> findHolder(String id, MemberId target) {
@@ -162,7 +173,7 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
     }
 
     private Optional<RepositoryState> findRepository(MemberId member) {
-        return RepositoryState.read(services, member)
+        return RepositoryState.readWithDeleted(services, member)
                 .flatMap(state -> state.hasMoved()
                         ? findRepository(MemberId.parse(state.getRecord().getMovedTo()))
                         : Optional.of(state));

@@ -31,11 +31,9 @@ import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 final class NameRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(NameRegistry.class);
-    private static final int PARTITION_COUNT = 16;
+    private static final NamePartitions PARTITIONS = new NamePartitions("repository_name/");
     private static final int ATTEMPTS_BEFORE_FENCING = 15;
 
     private final StoreServices services;
@@ -162,6 +160,10 @@ final class NameRegistry {
                 .isPresent();
     }
 
+    boolean isTaken(RepositoryName name) {
+        return tryResolveName(name).isPresent();
+    }
+
     /** Reads a repository together with its reservation. */
     ResolvedName resolveName(RepositoryName name) {
         return tryResolveName(name).orElseThrow(() -> new RepositoryNotFoundException(name));
@@ -260,12 +262,9 @@ final class NameRegistry {
     }
 
     List<RepositoryState> list(String prefix, String after, int limit) {
-        KeyRange range = KeyRange.ofPrefix(ByteString.copyFromUtf8(prefix));
-        if (after.compareTo(prefix) >= 0) {
-            if (!after.startsWith(prefix)) {
-                return List.of();
-            }
-            range = range.startAfter(ByteString.copyFromUtf8(after));
+        KeyRange range = NamePartitions.selectRange(prefix, after).orElse(null);
+        if (range == null) {
+            return List.of();
         }
         List<RepositoryState> found = new ArrayList<>();
         while (found.size() < limit) {
@@ -300,18 +299,7 @@ final class NameRegistry {
     }
 
     private List<Reservation> readFromAllPartitions(RangeQuery query) {
-        List<ByteString> partitions = IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(NameRegistry::toPartition)
-                .toList();
-        return Parallel.map(
-                        runtime,
-                        partitions,
-                        partition ->
-                                metadata.read(partition, List.of(query)).cells().getFirst())
-                .stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparing(VersionedCell::key, KeyRange.KEY_ORDER))
-                .limit(query.limit())
+        return PARTITIONS.readPage(runtime, metadata, query).stream()
                 .map(Reservation::parse)
                 .toList();
     }
@@ -356,11 +344,7 @@ final class NameRegistry {
     }
 
     private static ByteString getPartition(RepositoryName name) {
-        return toPartition(Math.floorMod(name.value().hashCode(), PARTITION_COUNT));
-    }
-
-    private static ByteString toPartition(int index) {
-        return ByteString.copyFromUtf8("repository_name/" + index);
+        return PARTITIONS.getPartition(name.value());
     }
 
     private static ByteString toKey(RepositoryName name) {

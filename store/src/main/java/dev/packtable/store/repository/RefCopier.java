@@ -2,6 +2,7 @@ package dev.packtable.store.repository;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.InvalidRequestException;
@@ -29,6 +30,7 @@ import dev.packtable.store.recovery.RepairClosure;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -65,6 +68,9 @@ final class RefCopier {
 
     private RepositoryState copy;
 
+    /** Whether the copy reaches all that the source does, so that further pushes are of unreachable objects. */
+    private boolean hasAllRefs;
+
     RefCopier(
             StoreServices services,
             RepositoryState source,
@@ -85,14 +91,40 @@ final class RefCopier {
         temporaryPrefix = "refs/detach-" + copy.getId().pool() + "/";
     }
 
-    /** Returns the state of the copy afterwards. Deletions go first, since a new name may conflict with a deleted one. */
-    RepositoryState copyRefs() {
+    RepositoryState getCopy() {
+        return copy;
+    }
+
+    /** Deletions go first, since a new name may conflict with a deleted one. */
+    void copyRefs() {
         RefSet initialRefs = copy.getRefs();
         pushInBatches(Stream.concat(
                 listDeletions(initialRefs.listAll()),
                 source.getRefs().listAll().filter(ref -> !ref.getId().equals(initialRefs.getIdOrZero(ref.name())))));
+        deleteTemporaryRefs();
+    }
+
+    /** Follows {@link #copyRefs}, and stores the history of {@code tips}, which no ref of the source reaches. */
+    void copyUnreachable(Map<ObjectId, NumberedObject> tips) {
+        hasAllRefs = true;
+        pushInBatches(
+                tips.entrySet().stream().map(tip -> createTemporaryRef(Codecs.encodeId(tip.getKey()), tip.getValue())));
+        deleteTemporaryRefs();
+    }
+
+    void deleteTemporaryRefs() {
         pushInBatches(listDeletions(copy.getRefs().list(temporaryPrefix, "")));
-        return copy;
+        stagedObjects.clear();
+    }
+
+    private RefEntry createTemporaryRef(ByteString id, NumberedObject target) {
+        return new RefEntry(
+                temporaryPrefix + target.number(),
+                RefRecord.newBuilder()
+                        .setId(id)
+                        .setNumber(target.number())
+                        .setType(target.type())
+                        .build());
     }
 
     private Stream<RefEntry> listDeletions(Stream<RefEntry> copiedRefs) {
@@ -132,7 +164,7 @@ final class RefCopier {
         List<NumberedObject> targets = listTargets(updates);
         RoaringBitmap commits = source.getLoader()
                 .filterByType(
-                        RoaringBitmap.andNot(graph.computeReachable(targets), stagedObjects),
+                        RoaringBitmap.andNot(graph.computeReachable(targets), listCopiedObjects()),
                         type -> type == OBJ_COMMIT);
         targets.forEach(target -> commits.remove(target.number()));
         List<RefEntry> refs = new ArrayList<>();
@@ -144,13 +176,7 @@ final class RefCopier {
             if (!reached.contains(number)) {
                 GraphNode commit = graph.getNode(number);
                 graph.addReachable(reached, commit);
-                refs.add(new RefEntry(
-                        temporaryPrefix + number,
-                        RefRecord.newBuilder()
-                                .setId(commit.getId())
-                                .setNumber(number)
-                                .setType(OBJ_COMMIT)
-                                .build()));
+                refs.add(createTemporaryRef(commit.getId(), new NumberedObject(number, OBJ_COMMIT)));
             }
         }
         return refs;
@@ -191,7 +217,7 @@ final class RefCopier {
                 commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "", Set.of(), /* isImport= */ true);
         try (FileChannel pack = services.scratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            planPack(fetch).writeTo(output);
+            (hasAllRefs ? planUnreachable(updates) : planPack(fetch)).writeTo(output);
             output.flush();
             PushOutcome outcome = pushes.push(copy, copy, request, Channels.newInputStream(pack.position(0)), progress);
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
@@ -201,6 +227,18 @@ final class RefCopier {
             throw ScratchSpace.wrapFailure(e);
         }
         copy = copyReader.get();
+    }
+
+    private RoaringBitmap listCopiedObjects() {
+        return hasAllRefs ? RoaringBitmap.or(source.getReachable(), stagedObjects) : stagedObjects;
+    }
+
+    private PackResponse planUnreachable(List<RefEntry> updates) {
+        RoaringBitmap copied = listCopiedObjects();
+        RoaringBitmap objects = copied.clone();
+        graph.addReachable(objects, listTargets(updates));
+        objects.andNot(copied);
+        return new PoolPackPlanner(services, source.getLoader(), trailers).planObjects(objects, copied);
     }
 
     /** If the source has wrong object numbers, this finds its objects by ID, and ignores the haves. */

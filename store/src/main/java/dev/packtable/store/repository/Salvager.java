@@ -53,6 +53,7 @@ public final class Salvager {
     private final IdRegistry ids;
     private final Recovery recovery;
     private final EventFeed events;
+    private final Deleter deleter;
 
     Salvager(
             StoreServices services,
@@ -61,7 +62,9 @@ public final class Salvager {
             NameRegistry names,
             IdRegistry ids,
             Recovery recovery,
-            EventFeed events) {
+            EventFeed events,
+            Deleter deleter) {
+        this.deleter = deleter;
         this.chunks = chunks;
         this.runtime = runtime;
         this.services = services;
@@ -135,7 +138,8 @@ public final class Salvager {
                     .forEach(source -> listener.onChange(
                             new SalvagedRepository(source.getSettings().name(), Set.of(Loss.DETACH), List.of())));
             members.readIds().forEach(id -> storeRestrictedSettings(id, listener));
-            recovery.salvagePool(pool, events::streamPublishedEvents, progress, listener);
+            recovery.salvagePool(
+                    pool, events::streamPublishedEvents, progress, listener, () -> deleter.endRetention(pool));
         }
     }
 

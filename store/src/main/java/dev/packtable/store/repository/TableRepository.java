@@ -56,8 +56,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The {@link Repository} of one {@link RepositoryState}. */
 record TableRepository(
@@ -205,6 +207,27 @@ record TableRepository(
     public List<RefResult> pushFrom(
             Repository source, PushRequest request, @Nullable InputStream pack, ProgressListener progress)
             throws IOException {
+        return runPush(source, request, pack, progress, _ -> new RoaringBitmap());
+    }
+
+    @Override
+    public List<RefResult> restoreRefs(Repository source, PushRequest request, Set<ObjectId> restoredIds)
+            throws IOException {
+        return runPush(
+                source,
+                request,
+                null,
+                ProgressListener.NONE,
+                current -> maintenance.getRetention().findRestorable(current, restoredIds));
+    }
+
+    private List<RefResult> runPush(
+            Repository source,
+            PushRequest request,
+            @Nullable InputStream pack,
+            ProgressListener progress,
+            Function<RepositoryState, RoaringBitmap> restoredFinder)
+            throws IOException {
         RepositoryState sourceState = getSourceState(source);
         if (pack != null) {
             maintenance.throttlePush(state.getLoader());
@@ -221,7 +244,8 @@ record TableRepository(
                     isOwnSource ? current : sourceState,
                     request,
                     pack,
-                    progress);
+                    progress,
+                    restoredFinder);
         } catch (UnknownOutcomeException e) {
             events.signalChange();
             throw e;

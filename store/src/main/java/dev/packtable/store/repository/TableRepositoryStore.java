@@ -4,11 +4,14 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.DeletedRepositories;
 import dev.packtable.store.EventPage;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.Lifetime;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.MemoryPool;
+import dev.packtable.store.NameTakenException;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.PoolChangePage;
 import dev.packtable.store.PoolReader;
@@ -26,6 +29,7 @@ import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.ingest.PushProcessor;
+import dev.packtable.store.maintenance.HistoryRetention;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pack.TrailerCache;
@@ -42,7 +46,6 @@ import dev.packtable.store.recovery.Recovery;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.InheritedRefs;
 import dev.packtable.store.refs.RefEntry;
-import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
@@ -64,6 +67,7 @@ import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -104,6 +108,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final Recovery recovery;
     private final PoolRenewer renewer;
     private final EventFeed events;
+    private final DeletionIndex deletionIndex;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
         this(tables, options, new SystemRuntime(metrics));
@@ -132,6 +137,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         if (options.isMaintenanceAutomatic()) {
             events.startSignals();
         }
+        deletionIndex = new DeletionIndex(services, tables.metadata(), ids);
         maintenance = new Maintenance(
                 tables,
                 services,
@@ -139,7 +145,8 @@ public final class TableRepositoryStore implements RepositoryStore {
                 options,
                 memory,
                 pool -> createDetacher().resolveIfInterrupted(pool),
-                List.of(names.getHistory()::expireCells, events::expireCells));
+                List.of(names.getHistory()::expireCells, events::expireCells, deletionIndex::expireCells),
+                (member, time) -> createDeleter().tryRunTimer(member, time));
         renewer = new PoolRenewer(
                 services, maintenance, member -> createDetacher().detach(member, ProgressListener.NONE));
         recovery =
@@ -181,6 +188,10 @@ public final class TableRepositoryStore implements RepositoryStore {
         }
         MemberId id = MemberId.createFirst(runtime);
         RepositoryRecord record = applySettings(startRecord(restoredId), settings);
+        // Reserving the ID ends that retention, which a refused request must not.
+        if (restoredId != null && ids.findDeleted(restoredId).isPresent() && names.isTaken(settings.name())) {
+            throw new NameTakenException(settings.name());
+        }
         names.getFormatHints().announceFormat(format);
         PoolTransaction.run(runtime, "creating " + settings.name(), _ -> {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
@@ -188,6 +199,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells(format));
             cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id, format), id.member()));
             cells.add(EventMarks.markCreation(services, id, record));
+            Deleter.addExpiryTimer(cells::add, id, record);
             return services.metadata().write(id.pool(), reserved, cells).isApplied();
         });
         return openAfterWrite(id, settings.name(), id.toBytes());
@@ -221,7 +233,8 @@ public final class TableRepositoryStore implements RepositoryStore {
             // A concurrent fork may have drawn the same member ID.
             if (reservation != null
                     && (names.isFenced(reservation)
-                            || RepositoryState.read(services, reservation.id()).isPresent())) {
+                            || RepositoryState.readWithDeleted(services, reservation.id())
+                                    .isPresent())) {
                 reservation = null;
             }
             RepositoryState parent = names.getState(parentName);
@@ -272,10 +285,12 @@ public final class TableRepositoryStore implements RepositoryStore {
             record = record.toBuilder().setSharedRefs(refs.snapshot()).build();
             write.require(reservation.requireUnfenced())
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
+                    .require(Condition.requireAbsent(PoolCell.DELETED_REPOSITORY.getKey(id.member())))
                     .excludeFromGc(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(
                             addNameTimes(record, id, parent.getLoader().getObjectFormat()), id.member()));
             write.add(EventMarks.markCreation(services, id, record));
+            Deleter.addExpiryTimer(write::add, id, record);
 
             ids.reserveId(restoredId, id).forEach(write::require);
             for (RefEntry ref : refs.overlay()) {
@@ -334,9 +349,19 @@ public final class TableRepositoryStore implements RepositoryStore {
                 releaseFinisher = names.getHistory().startRelease(state);
             }
             SettingsChanges.addChange(write, state, record);
+            Deleter.addExpiryTimer(write::add, state.getId(), record);
+            Lifetime former = state.getSettings().lifetime();
+            if (!Objects.equals(former.retentionPeriod(), settings.lifetime().retentionPeriod())) {
+                HistoryRetention.requestFold(write, state.getId());
+            }
+            Runnable timerCanceller =
+                    Objects.equals(former.expiresAt(), settings.lifetime().expiresAt())
+                            ? () -> {}
+                            : createDeleter().startExpiryCancellation(state);
             if (!transaction.tryCommitPausingPushes(write, state.getId())) {
                 return Optional.empty();
             }
+            timerCanceller.run();
             if (isRenamed) {
                 releaseFinisher.run();
                 names.release(resolved.reservation());
@@ -347,24 +372,17 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public void delete(RepositoryName name, Consumer<Repository> check) {
-        NameRegistry.ResolvedName deleted = PoolTransaction.call(runtime, "deleting " + name, transaction -> {
-            NameRegistry.ResolvedName resolved = names.resolveName(name);
-            check.accept(toRepository(resolved.state()));
-            events.publishChanges(resolved.state());
-            PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
-            EventMarks.markDeletion(write, resolved.state());
-            Runnable releaseFinisher = names.getHistory().startRelease(resolved.state());
-            Runnable idReleaseFinisher = ids.startRelease(resolved.state());
-            if (!transaction.tryCommitPausingPushes(write, resolved.state().getId())) {
-                return Optional.empty();
-            }
-            releaseFinisher.run();
-            idReleaseFinisher.run();
-            return Optional.of(resolved);
-        });
-        names.release(deleted.reservation());
-        maintenance.scheduleGarbageCollection(deleted.state().getId().pool());
-        events.signalChange();
+        RepositoryState deleted = createDeleter().delete(name, state -> check.accept(toRepository(state)));
+        maintenance.scheduleGarbageCollection(deleted.getId().pool());
+    }
+
+    @Override
+    public DeletedRepositories getDeleted() {
+        return new TableDeletedRepositories(createDeleter(), this::toRepository, this::openRestored);
+    }
+
+    private Repository openRestored(RepositoryState deleted, RepositoryName name) {
+        return openAfterWrite(deleted.getId(), name, deleted.getCreatedAs());
     }
 
     @Override
@@ -389,9 +407,18 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public MaintenanceReport runMaintenance(
-            RepositoryName name, Consumer<Repository> check, Set<MaintenanceTask> tasks, ProgressListener progress) {
+            RepositoryName name,
+            Consumer<Repository> check,
+            Set<MaintenanceTask> tasks,
+            boolean endsPoolRetention,
+            ProgressListener progress) {
         NameRegistry.ResolvedName resolved = names.resolveName(name);
         check.accept(toRepository(resolved.state()));
+        if (tasks.contains(MaintenanceTask.GC) && endsPoolRetention) {
+            createDeleter().endRetention(resolved.state().getId().pool());
+        } else if (tasks.contains(MaintenanceTask.GC)) {
+            maintenance.getRetention().endRetention(resolved.state().getId());
+        }
         try {
             return runTasks(resolved, tasks, progress);
         } catch (PushTooLargeException e) {
@@ -449,7 +476,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     public Salvager createSalvager() {
-        return new Salvager(services, tables.chunks(), runtime, names, ids, recovery, events);
+        return new Salvager(services, tables.chunks(), runtime, names, ids, recovery, events, createDeleter());
     }
 
     @Override
@@ -464,6 +491,10 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     Detacher createDetacher() {
         return new Detacher(services, runtime, memory, pushes, trailers, names, ids, maintenance);
+    }
+
+    private Deleter createDeleter() {
+        return new Deleter(services, tables.metadata(), names, ids, deletionIndex, events, maintenance.getRetention());
     }
 
     private Repository toRepository(RepositoryState state) {
@@ -500,7 +531,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 .setRestoredId(Objects.requireNonNullElse(restoredId, ""));
     }
 
-    private static RepositoryRecord applySettings(RepositoryRecord.Builder record, RepositorySettings settings) {
+    private RepositoryRecord applySettings(RepositoryRecord.Builder record, RepositorySettings settings) {
         if (!RefNames.isValid(settings.getHeadTarget())) {
             throw new InvalidRequestException("the default branch is not a valid branch name");
         }
@@ -510,6 +541,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 > MAX_SETTINGS_BYTES) {
             throw new InvalidRequestException("the ref prefixes exceed the limit of " + MAX_SETTINGS_BYTES + " bytes");
         }
+        applyLifetime(record, settings.lifetime());
         return record.setName(settings.name().value())
                 .setDefaultBranch(Codecs.encodeRefName(settings.defaultBranch()))
                 .setIsDefaultBranchImplicit(settings.chosenDefaultBranch() == null)
@@ -526,5 +558,15 @@ public final class TableRepositoryStore implements RepositoryStore {
                         .map(Codecs::encodeRefName)
                         .toList())
                 .build();
+    }
+
+    private void applyLifetime(RepositoryRecord.Builder record, Lifetime lifetime) {
+        if (!lifetime.equals(Lifetime.DEFAULT) && !services.metadata().isEnabled(ClusterVersion.V4)) {
+            throw new InvalidRequestException(
+                    "retention_seconds and expires_at need cluster version 4; finalize the upgrade first");
+        }
+        record.clearRetentionSeconds().clearExpiryEpochMillis();
+        Optional.ofNullable(lifetime.retentionPeriod()).map(Duration::toSeconds).ifPresent(record::setRetentionSeconds);
+        Optional.ofNullable(lifetime.expiresAt()).map(Instant::toEpochMilli).ifPresent(record::setExpiryEpochMillis);
     }
 }

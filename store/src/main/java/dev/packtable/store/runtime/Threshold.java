@@ -99,6 +99,14 @@ public enum Threshold {
     REFERENCE_PAGE_SIZE(1000),
     /** The entries of the GC queue that a front end claims at once. */
     QUEUE_CLAIM_SIZE(16),
+    /** The timers that a front end claims at once. */
+    TIMER_CLAIM_SIZE(128),
+    /** The windows of a retention period. The losses of one window expire together. */
+    RETENTION_BUCKET_COUNT(32),
+    /** The old IDs of a ref log that GC or a detach looks up at once. */
+    RETENTION_BATCH_SIZE(16_384),
+    /** A bitmap of more retained objects is stored in a chunk. */
+    INLINE_BUCKET_OBJECT_COUNT(64),
     /** The repositories that maintenance reads at one instant. */
     MEMBER_PAGE_SIZE(128),
     /** Pushes into a pool of more segments are delayed. */

@@ -32,6 +32,7 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.StorageTime;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
@@ -53,7 +54,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What front ends do by themselves as time passes, and what that costs. */
 class AutomaticMaintenanceTest {
@@ -62,7 +63,7 @@ class AutomaticMaintenanceTest {
     private static final String TOPIC = "refs/heads/topic";
 
     /** Counts its calls, and knows its partitions. */
-    private static final class ObservedTable extends InMemoryMetadataTable {
+    private final class ObservedTable extends InMemoryMetadataTable {
         final Set<ByteString> partitions = new HashSet<>();
         int poolReadCount;
         int readCount;
@@ -87,6 +88,11 @@ class AutomaticMaintenanceTest {
             return super.write(partition, conditions, mutations);
         }
 
+        @Override
+        public StorageTime readTime() {
+            return StorageTime.ofExact(runtime.getEpochMillis());
+        }
+
         void resetCounts() {
             poolReadCount = readCount = writeCount = 0;
         }
@@ -103,6 +109,7 @@ class AutomaticMaintenanceTest {
     private ManualClockRuntime runtime;
     private RepositoryStore store;
     private ObjectId base;
+    private Duration retentionPeriod = Duration.ZERO;
 
     @BeforeEach
     void createUpstream() throws IOException {
@@ -253,8 +260,9 @@ class AutomaticMaintenanceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletedRepositoriesLeaveNoCells(boolean hasFeedReader) throws IOException {
+    @CsvSource({"false, PT0S", "true, PT0S", "false, PT12H", "true, PT12H"})
+    void deletedRepositoriesLeaveNoCells(boolean hasFeedReader, Duration period) throws IOException {
+        retentionPeriod = period;
         int retentionSeconds = (int) Duration.ofDays(1).toSeconds();
         startFrontend(
                 runtime.getEpochMillis() + 1,
@@ -293,6 +301,9 @@ class AutomaticMaintenanceTest {
             if (index % 30 != 0) {
                 push(name, TOPIC, history.createCommit(Map.of("task", "task " + index), base));
             }
+            if (index % 7 == 1 && index % 30 != 0) {
+                StoreFixture.pushPack(store.open(name), TOPIC, ObjectId.zeroId(), null);
+            }
             if (index % 25 == 1) {
                 store.runMaintenance(name, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
             }
@@ -301,6 +312,7 @@ class AutomaticMaintenanceTest {
                 store.readEvents(EventPage.END_CURSOR, 1);
             }
         }
+        runtime.advanceClock(retentionPeriod);
         runtime.advanceClock(Duration.ofHours(1));
         store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.COMPACT), ProgressListener.NONE);
         runtime.advanceClock(Duration.ofDays(2));
@@ -334,7 +346,8 @@ class AutomaticMaintenanceTest {
     }
 
     private StoreOptions createOptions(boolean isMaintenanceAutomatic) {
-        return new StoreOptions(directory, 16 << 20, 1L << 30, isMaintenanceAutomatic, GRACE_PERIOD, SWEEP_INTERVAL);
+        return new StoreOptions(
+                directory, 16 << 20, 1L << 30, isMaintenanceAutomatic, GRACE_PERIOD, SWEEP_INTERVAL, retentionPeriod);
     }
 
     private static RepositorySettings createSettings(RepositoryName name) {

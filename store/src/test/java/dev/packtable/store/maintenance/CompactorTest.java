@@ -102,7 +102,11 @@ class CompactorTest {
         pushBlob("live");
         ObjectId id = pushBlob("dead");
         fixture.push(UPSTREAM, "refs/tags/" + id.name(), ObjectId.zeroId());
-        assertThat(new GarbageCollector(fixture.createServices(), readPool()).collect(/* isRequested= */ false))
+        assertThat(new GarbageCollector(
+                                fixture.createServices(),
+                                readPool(),
+                                TestMaintenance.createRetention(fixture.createServices()))
+                        .collect(/* isRequested= */ false))
                 .isOne();
         int deadNumber = readPool().getDead().first();
 

@@ -107,7 +107,8 @@ class DeadDeltaBaseTest {
                         maintenance
                                 .services()
                                 .readPoolOrThrow(maintenance.poolId())
-                                .loader())
+                                .loader(),
+                        TestMaintenance.createRetention(maintenance.services()))
                 .collect(/* isRequested= */ false);
         ObjectLoader loader =
                 maintenance.services().readPoolOrThrow(maintenance.poolId()).loader();

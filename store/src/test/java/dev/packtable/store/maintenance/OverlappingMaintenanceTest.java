@@ -217,6 +217,7 @@ class OverlappingMaintenanceTest {
 
     /** Later cluster versions use the {@link GcQueue}. */
     private void scheduleGcAtClusterVersion3(Tables tables) {
+        fixture.disableRetention(UPSTREAM);
         Maintenance maintenance = createMaintenance(new Tables(
                 tables.chunks(), tables.objectIndex(), StoreFixture.withClusterVersion(tables.metadata(), 3)));
         deferredTasks.clear(); // the recurring tasks
@@ -253,7 +254,8 @@ class OverlappingMaintenanceTest {
                 StoreFixture.createOptions(directory, true),
                 new MemoryBudget(runtime.getMemory()),
                 _ -> {},
-                List.of());
+                List.of(),
+                (_, _) -> true);
     }
 
     /** Returns tables in which the first call of {@code methodName} on the chunk table fails. */

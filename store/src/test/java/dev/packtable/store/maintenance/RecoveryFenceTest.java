@@ -69,7 +69,8 @@ class RecoveryFenceTest {
                         services,
                         services.runtime(),
                         fixture.getMemberId(UPSTREAM).pool(),
-                        compactor)
+                        compactor,
+                        TestMaintenance.createRetention(services))
                 .runOnRequest(/* shouldCollect= */ false, /* shouldCompact= */ true, ProgressListener.NONE);
 
         assertDeletionIsFenced(recovery, () -> deferredTasks.forEach(Runnable::run));
@@ -79,6 +80,7 @@ class RecoveryFenceTest {
     @EnumSource
     void sweepDeletesAPoolUnlessItsDeletionWasUndone(Recovery recovery) throws IOException {
         PoolMaintenance maintenance = TestMaintenance.create(fixture);
+        fixture.disableRetention(UPSTREAM);
         fixture.store.delete(UPSTREAM);
         maintenance.collectIfDue();
         Tables tables = new Tables(

@@ -109,7 +109,13 @@ class SweeperTest {
         ObjectId tip = pushTopicInTwoSegments();
         // The walk needs the object index only if the cache is too small for the local indexes.
         var options = new StoreOptions(
-                directory, /* cacheBytes= */ 1, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+                directory,
+                /* cacheBytes= */ 1,
+                1L << 30,
+                false,
+                Duration.ofHours(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
         Repository stale = new TableRepositoryStore(fixture.tables, options, fixture.metrics).open(UPSTREAM);
         fixture.objectIndex.getValues().keySet().retainAll(baseCells);
         assertThatThrownBy(() -> StoreFixture.fetchDepthOnePack(stale, tip))
@@ -198,6 +204,7 @@ class SweeperTest {
 
     @Test
     void deletesEverythingOfADeletedPool() {
+        fixture.disableRetention(UPSTREAM);
         PoolId pool = new PoolId(fixture.store.open(UPSTREAM).getVersion().poolId());
         fixture.store.delete(UPSTREAM);
         StoreRuntime runtime = services.runtime();
@@ -207,7 +214,8 @@ class SweeperTest {
                         services,
                         runtime,
                         pool,
-                        new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions))
+                        new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions),
+                        TestMaintenance.createRetention(services))
                 .collectIfDue();
         TestMaintenance.sweepTwice(fixture);
         assertThat(fixture.chunks.getValues()).isEmpty();

@@ -51,7 +51,14 @@ class TabletSplitTest {
     void openStore(@TempDir Path directory) {
         store = new TableRepositoryStore(
                 new Tables(new InMemoryContentTable(), new InMemoryContentTable(), table),
-                new StoreOptions(directory, 16 << 20, 1L << 30, true, GRACE_PERIOD, Duration.ofHours(6)),
+                new StoreOptions(
+                        directory,
+                        16 << 20,
+                        1L << 30,
+                        true,
+                        GRACE_PERIOD,
+                        Duration.ofHours(6),
+                        /* retentionPeriod= */ Duration.ZERO),
                 runtime);
     }
 

@@ -34,7 +34,11 @@ public final class TestMaintenance {
                 new BackgroundTasks(runtime),
                 /* heapBytes= */ 0);
         return new PoolMaintenance(
-                services, runtime, pool, new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions));
+                services,
+                runtime,
+                pool,
+                new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions),
+                createRetention(services));
     }
 
     public static void compactWhileDue(StoreFixture fixture) {
@@ -50,7 +54,8 @@ public final class TestMaintenance {
         PoolId pool = fixture.getMemberId(UPSTREAM).pool();
         return new GarbageCollector(
                         fixture.createServices(),
-                        fixture.createServices().readPoolOrThrow(pool).loader())
+                        fixture.createServices().readPoolOrThrow(pool).loader(),
+                        createRetention(fixture.createServices()))
                 .collect(/* isRequested= */ false);
     }
 
@@ -88,5 +93,10 @@ public final class TestMaintenance {
                         .compactor()
                         .compact(loader, segments.subList(firstSegmentIndex, segments.size()), ProgressListener.NONE))
                 .isTrue();
+    }
+
+    /** Retains nothing, as with {@code retention_period: 0s}. */
+    static HistoryRetention createRetention(StoreServices services) {
+        return new HistoryRetention(services, Duration.ZERO);
     }
 }

@@ -68,7 +68,14 @@ class RelocationTest {
         List<ObjectId> haves = isThin ? List.of(first) : List.of();
         var request = new FetchRequest(
                 List.of(tip), haves, List.of(), new Deepen.None(), ObjectFilter.NONE, true, true, false);
-        var options = new StoreOptions(directory, 1 << 20, 1L << 30, false, Duration.ofNanos(1), Duration.ofHours(6));
+        var options = new StoreOptions(
+                directory,
+                1 << 20,
+                1L << 30,
+                false,
+                Duration.ofNanos(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
         ByteArrayOutputStream pack = new ByteArrayOutputStream();
         try (RepositoryStore store = new TableRepositoryStore(fixture.tables, options, fixture.metrics)) {
             if (isTrailerCached) {
@@ -156,7 +163,14 @@ class RelocationTest {
             throws IOException {
         var request = new FetchRequest(
                 List.of(tip), List.of(), List.of(), new Deepen.None(), ObjectFilter.NONE, true, true, false);
-        var options = new StoreOptions(directory, 1 << 20, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+        var options = new StoreOptions(
+                directory,
+                1 << 20,
+                1L << 30,
+                false,
+                Duration.ofHours(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
         try (RepositoryStore store = new TableRepositoryStore(fixture.tables, options, fixture.metrics)) {
             store.open(UPSTREAM).planPack(request).writeTo(new FilterOutputStream(pack) {
                 @Override

@@ -66,7 +66,14 @@ class SnapshotPackTest {
     }
 
     private static RepositoryStore createStoreWithTinyCache(StoreFixture fixture, Path directory) {
-        var options = new StoreOptions(directory, 1 << 20, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+        var options = new StoreOptions(
+                directory,
+                1 << 20,
+                1L << 30,
+                false,
+                Duration.ofHours(1),
+                Duration.ofHours(6),
+                StoreOptions.DEFAULT_RETENTION_PERIOD);
         return new TableRepositoryStore(fixture.tables, options, new SimpleMeterRegistry());
     }
 

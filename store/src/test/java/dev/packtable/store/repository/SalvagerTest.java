@@ -12,6 +12,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
+import dev.packtable.store.Lifetime;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
@@ -334,7 +335,8 @@ class SalvagerTest {
     void recoveryRestrictsSettingsUntilTheyAreUpdated() {
         var permissive = new RepositorySettings(UPSTREAM, "main", true, true, List.of(), List.of());
         var restricted = new RepositorySettings(UPSTREAM, "main", false, false, List.of(), List.of());
-        var unconfirmed = new RepositorySettings(UPSTREAM, "main", false, false, List.of(), List.of(), 0, true);
+        var unconfirmed =
+                new RepositorySettings(UPSTREAM, "main", false, false, List.of(), List.of(), 0, true, Lifetime.DEFAULT);
         fixture.store.updateSettings(UPSTREAM, _ -> permissive);
         Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
         fixture.store.updateSettings(UPSTREAM, _ -> restricted);

@@ -14,6 +14,7 @@ final class ClearRefLogOperation extends Operation {
 
     @Override
     void execute(RepositoryStore store) {
+        context.retention().recordEnding(this);
         store.open(name).clearRefLog();
         checkInvariant(
                 listStates(name).stream().anyMatch(state -> state.refLog().isEmpty()),

@@ -9,6 +9,7 @@ record ClientContext(
         ObjectGraph graph,
         PackCodec packs,
         Model model,
+        RetentionModel retention,
 
         EventConsumer events,
         RefusalChecker refusals,

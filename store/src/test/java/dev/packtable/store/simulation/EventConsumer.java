@@ -31,13 +31,13 @@ final class EventConsumer {
     private final Map<String, List<Change>> actualByRepositoryId = new TreeMap<>();
     private String cursor = "";
 
-    void recordTransition(Transition transition) {
+    void recordTransition(Transition transition, boolean isRestore) {
         ModelRepository before = transition.before();
         ModelRepository after = transition.after();
         List<Change> expected = expectedByRepositoryId.computeIfAbsent(
                 (transition.isDeletion() ? before : after).id(), _ -> new ArrayList<>());
         if (transition.isCreation()) {
-            expected.add(new Change(Event.Type.CREATE, after));
+            expected.add(new Change(isRestore ? Event.Type.RESTORE : Event.Type.CREATE, after));
         } else if (transition.isDeletion()) {
             expected.add(new Change(Event.Type.DELETE, before));
         } else if (after.refLog().size() > before.refLog().size()) {

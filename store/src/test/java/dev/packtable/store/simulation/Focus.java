@@ -14,5 +14,7 @@ enum Focus {
     /** Ref updates are so frequent that the merges of the overlay overlap. */
     BUSY,
     /** Requests name objects that only another member of the pool reaches. */
-    ISOLATION
+    ISOLATION,
+    /** Refs and repositories are lost, restored, purged and expired beside GC and detaches. */
+    UNDO
 }

@@ -30,6 +30,9 @@ final class MaintenanceOperation extends Operation {
     @Override
     void execute(RepositoryStore store) {
         recordEvent(tasks::toString);
+        if (tasks.contains(MaintenanceTask.GC)) {
+            context.retention().recordEnding(this);
+        }
         MaintenanceReport report = store.runMaintenance(name, tasks, ProgressListener.NONE);
         checkInvariant(
                 report.lostObjectCount() == 0

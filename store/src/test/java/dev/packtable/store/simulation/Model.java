@@ -121,7 +121,7 @@ final class Model {
     }
 
     /** Reads the repositories that depend on {@code partition} again, and returns what has changed. */
-    Optional<Transition> observeChange(ByteString partition) {
+    Optional<Transition> observeChange(ByteString partition, boolean isRestore) {
         Map<RepositoryName, ModelRepository> state = new HashMap<>(states.getLast());
         List<ModelRepository> removed = new ArrayList<>();
         List<ModelRepository> added = new ArrayList<>();
@@ -146,7 +146,9 @@ final class Model {
         Transition transition = new Transition(
                 removed.isEmpty() ? null : removed.getFirst(), added.isEmpty() ? null : added.getFirst());
         checkInvariant(
-                !transition.isCreation() || usedIds.add(transition.after().id()),
+                !transition.isCreation()
+                        || isRestore
+                        || usedIds.add(transition.after().id()),
                 "a repository ID is reused: %s",
                 transition);
         pushedObjects = pushedObjects.union(transition.computeGainedObjects());

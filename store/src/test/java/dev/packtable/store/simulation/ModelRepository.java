@@ -46,6 +46,15 @@ record ModelRepository(
         return ObjectSet.ofClosure(refs.values());
     }
 
+    /** Returns the targets that the ref log shows a ref losing. */
+    List<ModelObject> listOldTargets(ObjectGraph graph) {
+        return refLog.stream()
+                .flatMap(entry -> entry.commands().stream())
+                .filter(command -> !command.isCreate())
+                .map(command -> graph.getObject(command.oldId()))
+                .toList();
+    }
+
     ObjectId getIdOrZero(String refName) {
         return refs.containsKey(refName) ? refs.get(refName).id : ObjectId.zeroId();
     }

@@ -44,6 +44,7 @@ final class PoolChecker {
     private final Tables storage;
     private final ObjectGraph graph;
     private final Model model;
+    private final RetentionModel retention;
     private final Map<Integer, ModelObject> objectsByNumber = new HashMap<>();
     private final Map<WriteId, Long> releaseTimesNanos = new HashMap<>();
     private final Set<RepositoryVersion> checkedVersions = new HashSet<>();
@@ -57,7 +58,14 @@ final class PoolChecker {
     private RoaringBitmap unexcludedNumbers = new RoaringBitmap();
     private ObjectSet liveObjects = ObjectSet.EMPTY;
 
-    PoolChecker(PoolId poolId, StoreServices services, Tables storage, ObjectGraph graph, Model model) {
+    PoolChecker(
+            PoolId poolId,
+            StoreServices services,
+            Tables storage,
+            ObjectGraph graph,
+            Model model,
+            RetentionModel retention) {
+        this.retention = retention;
         this.poolId = poolId;
         this.services = services;
         this.storage = storage;
@@ -83,6 +91,8 @@ final class PoolChecker {
             removedObjectsByTimeNanos.merge(timeNanos, ObjectSet.of(listObjects(removedNumbers)), ObjectSet::union);
             listMembers().forEach(this::checkMember);
         });
+        ObjectSet unretained = retention.computeRetained(poolId).subtract(liveObjects);
+        checkInvariant(unretained.isEmpty(), "pool %s lacks the retained objects %s", poolId, unretained);
     }
 
     /** {@code maxReleaseTimeNanos} is one grace period ago. */
@@ -142,6 +152,12 @@ final class PoolChecker {
                         .size()
                 > listMembers().size()) {
             return Optional.of("a repository record of pool " + poolId + " that no name leads to");
+        }
+        if (!services.metadata()
+                .read(poolId, PoolCell.DELETED_REPOSITORY.createQuery())
+                .listAll()
+                .isEmpty()) {
+            return Optional.of("a deleted repository of pool " + poolId);
         }
         return storedKeys.stream().allMatch(this::isReferenced)
                 ? Optional.empty()

@@ -62,7 +62,9 @@ final class PushOperation extends Operation {
         COMPLETE_PACK,
         /** The pack lacks objects, or has delta bases, that only other repositories reach. */
         INCOMPLETE_PACK,
-        NO_PACK
+        NO_PACK,
+        /** Without a pack, and may use the retained history of its new IDs. */
+        RESTORE
     }
 
     interface CommandFactory {
@@ -122,6 +124,12 @@ final class PushOperation extends Operation {
         context.faults().simulateTransfer("push request");
         requestStateIndex = context.model().getStateIndex();
         try {
+            if (kind == Kind.RESTORE) {
+                checkResults(targetSnapshot
+                        .repository()
+                        .restoreRefs(sourceSnapshot.repository(), request, Set.copyOf(ModelObject.listIds(tips))));
+                return;
+            }
             InputStream input = kind == Kind.NO_PACK ? null : openPackStream();
             checkResults(
                     sourceName.equals(name)
@@ -147,7 +155,13 @@ final class PushOperation extends Operation {
         ModelRepository before = transition.before();
         ModelRepository after = transition.after();
         appliedCommands = checkRefLogEntry(before.refLog(), after.refLog()).commands();
-        ObjectSet permitted = computePermittedObjects(after);
+        ObjectSet permitted = computePermittedObjects(after)
+                .union(computeRestoredObjects(listStates(name).stream()
+                        .filter(state -> state.id().equals(target.id()))
+                        .flatMap(state -> state.listOldTargets(graph).stream())));
+        if (kind == Kind.RESTORE && !transition.computeGainedObjects().isEmpty()) {
+            recordOutcome(Coverage.Outcome.REF_RESTORED);
+        }
         checkInvariant(
                 permitted.containsAll(pack.getExternalBases()),
                 "P6: a push used the foreign delta bases %s",
@@ -195,7 +209,7 @@ final class PushOperation extends Operation {
                 .map(command -> graph.getObject(command.newId()))
                 .toList();
         boolean isValid = kind == Kind.VALID_PACK;
-        if (kind != Kind.NO_PACK) {
+        if (kind != Kind.NO_PACK && kind != Kind.RESTORE) {
             pack = new PushGenerator(context).createPack(tips, available, kind != Kind.INCOMPLETE_PACK);
         }
         if (!isValid && random.nextBoolean(commands.size() == 2 ? 0.4 : 0.05)) {
@@ -348,6 +362,13 @@ final class PushOperation extends Operation {
                 .reduce(ObjectSet.EMPTY, ObjectSet::union);
     }
 
+    /** Returns the history of those of {@code oldTargets} that this operation restores. */
+    private ObjectSet computeRestoredObjects(Stream<ModelObject> oldTargets) {
+        return kind == Kind.RESTORE
+                ? ObjectSet.ofClosure(oldTargets.filter(tips::contains).toList())
+                : ObjectSet.EMPTY;
+    }
+
     private Optional<String> findBrokenRule(RefCommand command, ModelRepository state, ObjectSet available) {
         if (!state.getIdOrZero(command.name()).equals(command.oldId())) {
             return Optional.of("P4: the old ID differs");
@@ -401,7 +422,10 @@ final class PushOperation extends Operation {
     }
 
     private boolean mayReject(RefCommand command) {
-        ObjectSet available = computeAlwaysReachable(target).union(computeAlwaysReachable(source));
+        ObjectSet available = computeAlwaysReachable(target)
+                .union(computeAlwaysReachable(source))
+                .union(computeRestoredObjects(
+                        context.retention().listRestorable(target.id(), getStartNanos()).stream()));
         List<String> brokenRules = listStates(name).stream()
                 .flatMap(state -> findBrokenRule(command, state, available).stream())
                 .toList();

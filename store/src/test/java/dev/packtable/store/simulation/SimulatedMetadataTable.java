@@ -15,11 +15,13 @@ import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.StorageTime;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -149,6 +151,18 @@ record SimulatedMetadataTable(
             return faults.simulateResponse(write.get());
         }
         throw new UnknownOutcomeException("injected timeout of " + callSite, null);
+    }
+
+    @Override
+    public StorageTime readTime() {
+        faults.simulateRequest("read time");
+        return faults.simulateResponse(estimateTime());
+    }
+
+    @Override
+    public StorageTime estimateTime() {
+        return StorageTime.ofExact(
+                SimulatedRuntime.START_EPOCH_MILLIS + TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNanos()));
     }
 
     @Override

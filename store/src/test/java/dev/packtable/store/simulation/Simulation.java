@@ -23,6 +23,7 @@ import dev.packtable.table.memory.InMemoryContentTable;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class Simulation {
     private static final long OFF_HEAP_CACHE_BYTES = 1 << 30;
     private static final long CACHE_BYTES = 256 << 20;
     private static final int MAX_ATTEMPT_COUNT = 30;
+    static final int MAX_RETENTION_SECONDS = 90;
 
     private record Frontend(SimulatedProcess process, RepositoryStore store, StoreCaches caches) {}
 
@@ -83,8 +85,11 @@ final class Simulation {
                 CACHE_BYTES,
                 1L << 30,
                 true,
-                random.nextDuration(200, focus == Focus.GC ? 2000 : 20_000),
-                random.nextDuration(4000, focus == Focus.DETACH ? 20_000 : 300_000));
+                random.nextDuration(200, focus == Focus.GC || focus == Focus.UNDO ? 2000 : 20_000),
+                random.nextDuration(4000, focus == Focus.DETACH ? 20_000 : 300_000),
+                focus == Focus.UNDO || random.nextBoolean(0.4)
+                        ? Duration.ofSeconds(random.nextLogUniform(2, MAX_RETENTION_SECONDS))
+                        : Duration.ZERO);
         thresholds = SimulatedRuntime.createThresholds(random);
         if (focus == Focus.BUSY) {
             thresholds.put(Threshold.OVERLAY_REF_COUNT, random.nextInt(1, 4));
@@ -100,7 +105,7 @@ final class Simulation {
         }
         metadata = new ShardedMetadataTable(
                 random.nextLogUniform(1, 8),
-                focus == Focus.BATCHES || focus == Focus.BUSY
+                focus == Focus.BATCHES || focus == Focus.BUSY || focus == Focus.UNDO
                         ? VersionRange.SUPPORTED.max()
                         : random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
         Tables storage = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
@@ -110,7 +115,13 @@ final class Simulation {
                 .toList();
         model = new Model(scheduler, names, graph, storage, scratchDirectory);
         EventConsumer events = new EventConsumer();
-        checker = new StepChecker(scheduler, model, events, graph, storage, options, hasFewNumbers());
+        RetentionModel retention = new RetentionModel(
+                scheduler,
+                graph,
+                options.retentionPeriod(),
+                hasFewNumbers(),
+                () -> metadata.isEnabled(ClusterVersion.V4));
+        checker = new StepChecker(scheduler, model, retention, events, graph, storage, options, hasFewNumbers());
         tables = new Tables(
                 new SimulatedContentTable(
                         "chunks", storage.chunks(), scheduler, random, faults, checker::onChunkDelete),
@@ -132,6 +143,7 @@ final class Simulation {
                 graph,
                 new PackCodec(graph, random),
                 model,
+                retention,
                 events,
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
                 thresholds.get(Threshold.CLOCK_MARGIN_SECONDS),
@@ -150,6 +162,7 @@ final class Simulation {
                 runClients();
                 faults.setEnabled(false);
                 faults.awaitRecovery();
+                checkExpiries();
                 if (random.nextBoolean(0.3)) {
                     checkAutomaticMaintenance();
                 }
@@ -215,9 +228,26 @@ final class Simulation {
         joinThreads(requests);
     }
 
+    /** Without faults, a repository is deleted within a minute after its expiry time. */
+    private void checkExpiries() {
+        restartCrashedFrontends();
+        listExpiries().max(Instant::compareTo).ifPresent(latest -> {
+            Duration remaining = Duration.between(context.retention().getStorageTime(), latest);
+            scheduler.sleep(Duration.ofMinutes(1).plus(remaining.isNegative() ? Duration.ZERO : remaining));
+            checkInvariant(listExpiries().findAny().isEmpty(), "one of %s has not expired", model.listRepositories());
+        });
+    }
+
+    private Stream<Instant> listExpiries() {
+        return model.listRepositories().stream()
+                .flatMap(repository ->
+                        Stream.ofNullable(repository.settings().lifetime().expiresAt()));
+    }
+
     /** Without any request, the front ends must remove all that crashes and deletions have left. */
     private void checkAutomaticMaintenance() {
         restartCrashedFrontends();
+        scheduler.sleep(focus == Focus.UNDO ? Duration.ofSeconds(MAX_RETENTION_SECONDS) : options.retentionPeriod());
         Optional<String> garbage = checker.findGarbage();
         for (int attemptCount = 1; garbage.isPresent(); attemptCount++) {
             checkInvariant(attemptCount < MAX_ATTEMPT_COUNT, "automatic maintenance never removes %s", garbage.get());

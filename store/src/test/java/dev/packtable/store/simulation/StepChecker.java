@@ -22,6 +22,7 @@ import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class StepChecker {
     private final MemoryPool memory = new InlineRuntime().getMemory();
     private final Model model;
     private final EventConsumer events;
+    private final RetentionModel retention;
     private final ContentTable chunks;
     private final ChunkStore chunkStore;
     private final Duration gracePeriod;
@@ -54,6 +56,7 @@ final class StepChecker {
     StepChecker(
             Scheduler scheduler,
             Model model,
+            RetentionModel retention,
             EventConsumer events,
             ObjectGraph graph,
             Tables storage,
@@ -63,6 +66,7 @@ final class StepChecker {
         this.events = events;
         this.scheduler = scheduler;
         this.model = model;
+        this.retention = retention;
         chunks = storage.chunks();
         gracePeriod = options.gracePeriod();
         StoreRuntime runtime = new InlineRuntime();
@@ -73,7 +77,7 @@ final class StepChecker {
                 new ScratchSpace(options.scratchDirectory(), runtime),
                 ObjectHasher.DEFAULT);
         chunkStore = services.chunks();
-        checkerFactory = pool -> new PoolChecker(pool, services, storage, graph, model);
+        checkerFactory = pool -> new PoolChecker(pool, services, storage, graph, model, retention);
     }
 
     ByteString readValue(StoredValue value) {
@@ -127,21 +131,32 @@ final class StepChecker {
             return;
         }
         runCheck(() -> {
-            Optional<Transition> change = model.observeChange(partition);
+            Optional<Transition> change = model.observeChange(partition, operation instanceof RestoreOperation);
             change.ifPresent(transition -> {
                 scheduler.recordEvent(transition::toString);
-                if (operation == null && hasFewNumbers && transition.changesOnlyPool()) {
-                    return;
+                if (operation != null) {
+                    operation.recordEffect(transition);
+                } else {
+                    checkInvariant(
+                            (hasFewNumbers && transition.changesOnlyPool()) || isExpiry(transition),
+                            "background work changed a repository: %s",
+                            transition);
                 }
-                checkInvariant(operation != null, "background work changed a repository: %s", transition);
-                operation.recordEffect(transition);
-                events.recordTransition(transition);
+                retention.recordTransition(transition, operation);
+                events.recordTransition(transition, operation instanceof RestoreOperation);
             });
             pool.ifPresent(id -> getPoolChecker(id)
                     .checkAfterWrite(
                             scheduler.getTimeNanos(),
                             change.map(Transition::computeGainedObjects).orElse(ObjectSet.EMPTY)));
         });
+    }
+
+    private boolean isExpiry(Transition transition) {
+        Instant expiresAt = transition.isDeletion()
+                ? transition.before().settings().lifetime().expiresAt()
+                : null;
+        return expiresAt != null && !expiresAt.isAfter(retention.getStorageTime());
     }
 
     void onChunkDelete(List<CellKey> keys) {

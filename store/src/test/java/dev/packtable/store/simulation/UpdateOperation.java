@@ -12,8 +12,12 @@ final class UpdateOperation extends Operation {
     private final SettingsChange change;
 
     UpdateOperation(ClientContext context, RepositoryName name, RepositoryName newName) {
+        this(context, name, SettingsChange.createRandom(context.random(), newName));
+    }
+
+    UpdateOperation(ClientContext context, RepositoryName name, SettingsChange change) {
         super(context, name);
-        change = SettingsChange.createRandom(random, newName);
+        this.change = change;
     }
 
     @Override

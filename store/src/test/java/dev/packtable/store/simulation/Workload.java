@@ -2,9 +2,12 @@ package dev.packtable.store.simulation;
 
 import static dev.packtable.store.StoreFixture.MAIN;
 
+import dev.packtable.store.Lifetime;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -44,12 +47,13 @@ final class Workload {
             case BUSY -> addBusyGenerators();
             case REFS -> addRefGenerators();
             case ISOLATION -> addIsolationGenerators();
+            case UNDO -> addUndoGenerators();
         }
     }
 
     List<Operation> createOperations() {
         return context.model().listRepositories().isEmpty()
-                ? List.of(createCreation())
+                ? List.of(focus == Focus.UNDO && random.nextBoolean() ? createRestore() : createCreation())
                 : random.selectOne(generators).get();
     }
 
@@ -82,6 +86,8 @@ final class Workload {
         addGenerator(3, () -> createMaintenance(MaintenanceTask.COMPACT));
         addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
         addGenerator(1, () -> createMaintenance(MaintenanceTask.VERIFY));
+        addGenerator(1, this::createRestore);
+        addGenerator(1, this::createRefRestore);
     }
 
     private void addGcGenerators() {
@@ -99,6 +105,7 @@ final class Workload {
         addGenerator(4, this::createFork);
         addGenerator(6, this::createRename);
         addGenerator(5, this::createDeletion);
+        addGenerator(2, this::createRestore);
         addGenerator(4, () -> new NameGrantOperation(context, selectUsedName()));
         addGenerator(2, this::createListing);
         addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
@@ -143,6 +150,8 @@ final class Workload {
         addGenerator(8, this::createRefUpdate);
         addGenerator(4, this::createDeletionPush);
         addGenerator(8, this::createFetch);
+        addGenerator(1, this::createRestore);
+        addGenerator(1, this::createRefRestore);
         addGenerator(3, this::createRead);
         addGenerator(1, () -> createMaintenance(MaintenanceTask.GC));
         addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
@@ -162,6 +171,64 @@ final class Workload {
         addGenerator(3, this::createSettingsUpdate);
         addGenerator(1, this::createFork);
         addGenerator(1, this::createDeletionPush);
+    }
+
+    private void addUndoGenerators() {
+        addGenerator(8, this::createTopicChange);
+        addGenerator(3, () -> createValidPush(selectUsedName()));
+        addGenerator(3, this::createDeletionPush);
+        addGenerator(10, this::createRefRestore);
+        addGenerator(4, this::createDeletion);
+        addGenerator(8, this::createRestore);
+        addGenerator(3, this::createFork);
+        addGenerator(3, () -> new MaintenanceOperation(context, selectUsedName(), Set.of(MaintenanceTask.DETACH)));
+        addGenerator(1, () -> new MaintenanceOperation(context, selectUsedName(), Set.of(MaintenanceTask.COMPACT)));
+        addGenerator(2, this::createLifetimeUpdate);
+        addGenerator(2, this::createFetch);
+        addGenerator(1, this::createRead);
+        addGenerator(1, () -> createPush(PushOperation.Kind.INCOMPLETE_PACK, 0, pushes::createForeignCommands));
+        // These void the model's promises, so most runs have none.
+        if (random.nextBoolean(0.4)) {
+            addGenerator(2, () -> new PurgeOperation(context, selectDeletedId()));
+            addGenerator(1, () -> createMaintenance(MaintenanceTask.GC));
+            addGenerator(1, () -> new ClearRefLogOperation(context, selectUsedName()));
+        }
+    }
+
+    /** Mostly restores old IDs of the ref log, and sometimes tries objects that only other repositories have had. */
+    private Operation createRefRestore() {
+        return createPush(PushOperation.Kind.RESTORE, 0, (state, available) -> {
+            List<ModelObject> lost = state.listOldTargets(context.graph()).stream()
+                    .filter(target -> !available.contains(target))
+                    .toList();
+            return lost.isEmpty() || random.nextBoolean(0.15)
+                    ? pushes.createForeignCommands(state, available)
+                    : pushes.createCommandsTo(state, lost);
+        });
+    }
+
+    private Operation createRestore() {
+        return new RestoreOperation(context, selectDeletedId(), selectUnusedName());
+    }
+
+    private String selectDeletedId() {
+        List<String> ids = context.retention().listDeletedIds();
+        return ids.isEmpty() ? "0".repeat(32) : random.selectOne(ids);
+    }
+
+    private Operation createLifetimeUpdate() {
+        RepositoryName name = selectUsedName();
+        Lifetime lifetime = new Lifetime(
+                random.nextBoolean()
+                        ? Duration.ofSeconds(random.nextLogUniform(1, Simulation.MAX_RETENTION_SECONDS) - 1)
+                        : null,
+                random.nextBoolean()
+                        ? context.retention()
+                                .getStorageTime()
+                                .plus(random.nextDuration(1, 30_000))
+                                .truncatedTo(ChronoUnit.MILLIS)
+                        : null);
+        return new UpdateOperation(context, name, SettingsChange.ofLifetime(name, lifetime));
     }
 
     private void addGenerator(int weight, Supplier<Operation> generator) {
