@@ -55,6 +55,7 @@ final class Audit {
         assertStep(Invariant.CLUSTER_RECOVERS, "refs can be read right after each update", probes::probeStaleReads);
         assertStep(Invariant.TRANSFERS_COMPLETE, "an export and an import succeed", probes::transferNetwork);
         assertStep(Invariant.CLUSTER_RECOVERS, "a pull request can be merged", probes::mergePullRequest);
+        assertStep(Invariant.DELETIONS_RESTORABLE, "a repository and a ref can be restored", probes::undoChanges);
         assertStep(
                 Invariant.COMMITS_APPLY_ONCE,
                 "the shared branch accepts a commit and can be read",

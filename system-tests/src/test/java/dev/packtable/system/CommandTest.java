@@ -2,12 +2,15 @@ package dev.packtable.system;
 
 import static dev.packtable.system.GitObjects.createChain;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.table.PortBlock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,33 @@ class CommandTest {
         assertThat(cluster.run("repository", "list", "managed/")).isEqualTo("managed/renamed");
         assertThat(cluster.run("verify", "managed/renamed")).contains("20 objects verified", "0 objects lost");
         source.assertMirroredBy(frontend.getGitUrl(new RepositoryName("managed/renamed")));
+    }
+
+    @Test
+    void undeletesExpiresAndPurgesRepositories() throws Exception {
+        RepositoryName name = new RepositoryName("undone/app");
+        cluster.run("repository", "create", name);
+        cluster.run("repository", "delete", name);
+        JsonNode last = cluster.runForJson("repository", "create", name, "--retention=2h");
+        source.run("push", frontend.getGitUrl(name), "main");
+
+        cluster.run("repository", "update", name, "--expires-at", Instant.now());
+        await().atMost(Duration.ofMinutes(3))
+                .until(() -> cluster.run("repository", "list-deleted", "undone/")
+                                .lines()
+                                .count()
+                        == 2);
+        JsonNode restored = cluster.runForJson("repository", "undelete", name);
+
+        assertThat(restored.path("id")).isEqualTo(last.required("id"));
+        assertThat(restored.path("retention_seconds").asInt()).isEqualTo(7200);
+        source.assertMirroredBy(frontend.getGitUrl(name));
+        assertThat(cluster.execute("repository", "undelete", name).expectFailure())
+                .contains("already exists");
+        cluster.run("repository", "purge", name);
+        assertThat(cluster.execute("repository", "undelete", name).expectFailure())
+                .contains("is retained")
+                .hasLineCount(1);
     }
 
     @Test

@@ -23,6 +23,9 @@ final class FeedChecker {
     /** The feed reports a rename as an {@code update} whose name differs from that of the preceding event. */
     private static final String RENAME = "rename";
 
+    /** The detail of a {@code create} that follows a {@code delete} of its ID. */
+    private static final String RESTORE = "restore";
+
     /** What a request and its event have in common. {@code detail} tells the changes of one type apart. */
     private record Change(String originalName, String type, String detail) {}
 
@@ -106,6 +109,7 @@ final class FeedChecker {
             case Request.CreateRepository(String name) -> List.of(createChange(name, "create", ""));
             case Request.CopyRepository(String name, var _, boolean isRename) ->
                 List.of(isRename ? createChange(name, RENAME, name) : createChange(name, "create", ""));
+            case Request.RestoreRepository(String name, var _) -> List.of(createChange(name, "create", RESTORE));
             case Request.UpdateSettings(String name, var _) -> List.of(createChange(name, "update", ""));
             case Request.DeleteRepository(String name) -> List.of(createChange(name, "delete", ""));
             case Request.UpdateRefs update -> listRefChanges(update.repository(), update.changes());
@@ -136,10 +140,10 @@ final class FeedChecker {
         private long latestStartNanos;
 
         Optional<String> findError(FeedEvent event) {
-            if ((previous == null) != event.type().equals("create")) {
-                return Optional.of("create must be the first event, and only the first");
+            if (!isRestore(event) && (previous == null) != event.type().equals("create")) {
+                return Optional.of("create must be the first event, or follow a deletion");
             }
-            if (previous != null && previous.type().equals("delete")) {
+            if (previous != null && previous.type().equals("delete") && !isRestore(event)) {
                 return Optional.of("an event follows the deletion");
             }
             if (hasNewName(event) && !event.type().equals("update")) {
@@ -180,7 +184,16 @@ final class FeedChecker {
             if (event.type().equals("ref_update")) {
                 return listRefChanges(name, event.updates());
             }
+            if (isRestore(event)) {
+                return List.of(createChange(name, "create", RESTORE));
+            }
             return List.of(hasNewName(event) ? createChange(name, RENAME, name) : createChange(name, event.type(), ""));
+        }
+
+        private boolean isRestore(FeedEvent event) {
+            return previous != null
+                    && previous.type().equals("delete")
+                    && event.type().equals("create");
         }
 
         private boolean hasNewName(FeedEvent event) {

@@ -66,7 +66,9 @@ public final class HistoryChecker {
                 addViolation(
                         operation.request() instanceof Request.Assertion assertion
                                 ? assertion.invariant()
-                                : Invariant.FAILURES_ARE_REFUSALS,
+                                : operation.request() instanceof Request.RestoreRepository
+                                        ? Invariant.DELETIONS_RESTORABLE
+                                        : Invariant.FAILURES_ARE_REFUSALS,
                         "the operation failed unexpectedly",
                         operation);
             default -> {}

@@ -122,6 +122,8 @@ final class SequentialModel {
         long deadline = operation.computeEffectDeadline();
         switch (request) {
             case Request.CreateRepository(String name) -> addCreation(name, operation, deadline, Map.of());
+            case Request.RestoreRepository(String name, Map<String, String> refs) ->
+                addCreation(name, operation, deadline, refs);
             case Request.DeleteRepository(String name) ->
                 addWrite(name, operation, deadline, RepositoryState::exists, _ -> RepositoryState.ABSENT);
             case Request.UpdateRefs update ->

@@ -50,7 +50,9 @@ record NodeConfigs(Path directory) {
                         .put("tablet_split_size", "4MiB");
                 return;
             }
-            config.put("grace_period", "5s").put("sweep_interval", SWEEP_INTERVAL.toSeconds() + "s");
+            config.put("grace_period", "5s")
+                    .put("retention_period", "5s")
+                    .put("sweep_interval", SWEEP_INTERVAL.toSeconds() + "s");
             if (id.equals(DEFAULT_FRONTEND_ID)) {
                 // The others' timeout would apply to the requests that it forwarded.
                 config.put("affinity", false);

@@ -16,6 +16,8 @@ public enum Invariant {
     FORKS_ISOLATED,
     /** A call with {@code on_current_tip} adds at most one commit, and its answer agrees with the branch. */
     COMMITS_APPLY_ONCE,
+    /** A deleted repository can be restored until it is purged, and not afterwards. */
+    DELETIONS_RESTORABLE,
     REF_LOG_COMPLETE,
     LISTINGS_COMPLETE,
     TRANSFERS_COMPLETE,

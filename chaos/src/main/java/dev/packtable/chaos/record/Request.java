@@ -20,6 +20,9 @@ public sealed interface Request {
 
     record DeleteRepository(String repository) implements OnRepository {}
 
+    /** Undoes a deletion, before which the repository had {@code refs}. */
+    record RestoreRepository(String repository, Map<String, String> refs) implements OnRepository {}
+
     record UpdateSettings(String repository, Map<String, Object> settings) implements OnRepository {}
 
     record ListRefs(String repository) implements OnRepository {}

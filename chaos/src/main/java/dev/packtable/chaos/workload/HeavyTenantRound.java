@@ -2,8 +2,6 @@ package dev.packtable.chaos.workload;
 
 import static dev.packtable.chaos.workload.WorkloadState.MAIN;
 
-import dev.packtable.chaos.record.Invariant;
-import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
@@ -62,15 +60,7 @@ final class HeavyTenantRound {
                 || !client.sendPush(name, firstPush).hasSucceeded()) {
             return;
         }
-        Response lookup = client.recordCall(
-                "rest",
-                new Request.Assertion(Invariant.FAILURES_ARE_REFUSALS, name + " has an ID"),
-                () -> Response.of(
-                        Outcome.OK,
-                        new RestClient(client.getEndpoint())
-                                .getRepository(name)
-                                .required("id")
-                                .asText()));
+        Response lookup = client.readRepositoryId(name);
         if (lookup.hasSucceeded()) {
             floodRepository("/api/v1/limits/repositories/" + lookup.detail());
         }

@@ -133,6 +133,13 @@ public final class Probes {
         }
     }
 
+    /** Restores a repository and a ref through the first front end, which has the default request timeout. */
+    public void undoChanges() throws IOException {
+        if (!new UndoRound(List.of(clients.getFirst()), random, _ -> true).runRound()) {
+            throw new IOException("a request failed without a fault; the history has its error");
+        }
+    }
+
     /** Lists refs now, and returns a single attempt to push a new commit through the front end. */
     public Supplier<Response> preparePush(String frontendId) {
         RecordingClient client = clients.stream()

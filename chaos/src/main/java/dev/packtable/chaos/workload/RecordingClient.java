@@ -45,6 +45,8 @@ final class RecordingClient {
     private static final ObjectMapper JSON =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
+    private static final String DELETED_PATH = "/api/v1/deleted-repositories/";
+
     /** The interfaces that list refs. */
     enum Listing {
         LS_REFS,
@@ -117,6 +119,37 @@ final class RecordingClient {
 
     Response deleteRepository(String name) {
         return recordRest(new Request.DeleteRepository(name), () -> rest.deleteRepository(name));
+    }
+
+    /** The detail of a successful response is the ID. */
+    Response readRepositoryId(String name) {
+        return recordCall(
+                "rest",
+                new Request.Assertion(Invariant.FAILURES_ARE_REFUSALS, name + " has an ID"),
+                () -> Response.of(
+                        Outcome.OK, rest.getRepository(name).required("id").asText()));
+    }
+
+    /** {@code refs} are those from before the deletion. */
+    Response restoreRepository(String name, String id, Map<String, String> refs) {
+        return recordRest(
+                new Request.RestoreRepository(name, refs),
+                () -> rest.sendRequest("POST", DELETED_PATH + id + "/restore", Map.of()));
+    }
+
+    Response purgeRepository(String id) {
+        return recordRest(
+                new Request.Assertion(Invariant.DELETIONS_RESTORABLE, id + " can be purged"),
+                () -> rest.sendRequest("DELETE", DELETED_PATH + id, null));
+    }
+
+    /** The new ID of {@code change} must be retained. The request records no base, so the checker accepts no refusal for its lack. */
+    Response restoreRef(String name, RefChange change) {
+        ObjectNode body = JSON.createObjectNode();
+        body.putArray("updates").add(JSON.<ObjectNode>valueToTree(change).put("restore", true));
+        return recordRest(
+                new Request.UpdateRefs(name, List.of(change), Map.of(), Set.of(), /* mayForce= */ true),
+                () -> rest.sendRequest("POST", getPath(name, "refs"), body));
     }
 
     /** Passes the report to {@code reportConsumer} if there is one. */

@@ -102,7 +102,7 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** Adds one client each for fork networks, pull requests and the event feed. They use all front ends. */
+    /** Adds one client each for fork networks, pull requests, restores and the event feed. They use all front ends. */
     public void startForgeClients() {
         startClient(
                 clients,
@@ -110,6 +110,7 @@ public final class Workload implements AutoCloseable {
                 (_, random) -> new ForkNetworkRound(clients, new Transfers(cluster), random).runRound());
         startClient(
                 clients, MAX_PULL_REQUEST_INTERVAL, (_, random) -> new PullRequestRound(clients, random).runRound());
+        startClient(clients, MAX_THINK_TIME, (_, random) -> new UndoRound(clients, random, this::awaitStop).runRound());
         // Page sizes are log-uniform, so that many pages end between the events of one repository.
         startClient(
                 clients,

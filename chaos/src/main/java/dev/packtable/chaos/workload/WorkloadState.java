@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /** The repository names and commits that the clients share. Thread-safe. A listed name may be stale, as a user's is. */
 final class WorkloadState {
     static final String MAIN = "refs/heads/main";
-    private static final String FORCE_OWNER = "force/";
+    static final String FORCE_OWNER = "force/";
 
     /** These are never renamed or deleted. */
     static final List<String> PERMANENT_NAMES = List.of("strict/root", FORCE_OWNER + "root");

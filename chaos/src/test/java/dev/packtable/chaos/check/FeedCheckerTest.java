@@ -11,6 +11,7 @@ import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class FeedCheckerTest {
@@ -57,6 +58,22 @@ class FeedCheckerTest {
         addFeed(createPush(Outcome.OK).addOperation(15, 25, deletion, Outcome.OK), CREATE, PUSH_A, PUSH_B, delete)
                 .assertViolations();
         addFeed(createPush(Outcome.OK).addOperation(15, 25, deletion, Outcome.OK), CREATE, PUSH_A, delete, PUSH_B)
+                .assertViolations(Invariant.EVENTS_COMPLETE);
+    }
+
+    @Test
+    void creationFollowsADeletionOnlyAfterARestore() {
+        FeedEvent delete = createEvent("delete", NAME);
+        FeedEvent restore = new FeedEvent("create", "id", NAME, "later", List.of());
+        Function<Outcome, HistoryBuilder> createHistory = outcome -> createPush(Outcome.OK)
+                .addOperation(15, 16, new Request.DeleteRepository(NAME), Outcome.OK)
+                .addOperation(17, 18, new Request.RestoreRepository(NAME, Map.of(MAIN, "b")), outcome);
+
+        addFeed(createHistory.apply(Outcome.OK), CREATE, PUSH_A, PUSH_B, delete, restore)
+                .assertViolations();
+        addFeed(createHistory.apply(Outcome.OK), CREATE, PUSH_A, PUSH_B, delete)
+                .assertViolations(Invariant.EVENTS_COMPLETE);
+        addFeed(createHistory.apply(Outcome.REFUSED), CREATE, PUSH_A, PUSH_B, delete, restore)
                 .assertViolations(Invariant.EVENTS_COMPLETE);
     }
 
