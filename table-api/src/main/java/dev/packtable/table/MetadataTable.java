@@ -96,9 +96,10 @@ public interface MetadataTable {
     }
 
     /**
-     * Asks the storage nodes for their time. Needs {@link ClusterVersion#V4}.
+     * Asks the storage nodes for their time. The result is {@linkplain StorageTime#ofUnconfirmed unconfirmed} if only a minority answers, as
+     * after a tablet recovery. Needs {@link ClusterVersion#V4}.
      *
-     * @throws UnavailableException if no majority of them answers by the deadline
+     * @throws UnavailableException if none answers by the deadline
      */
     default StorageTime readTime() {
         return StorageTime.ofExact(InstantSource.system().millis());

@@ -11,6 +11,11 @@ public record StorageTime(long earliestMillis, long latestMillis) {
         return new StorageTime(epochMillis, epochMillis);
     }
 
+    /** Returns the time for lack of a majority, at which nothing ends. {@code latestMillis} is only a guess. */
+    public static StorageTime ofUnconfirmed(long latestMillis) {
+        return new StorageTime(0, latestMillis);
+    }
+
     /** Returns the bounds that {@code quorumSize} of {@code clockMillis} confirm. The list has at least that many. */
     public static StorageTime ofQuorum(List<Long> clockMillis, int quorumSize) {
         List<Long> sorted = clockMillis.stream().sorted().toList();
@@ -18,7 +23,11 @@ public record StorageTime(long earliestMillis, long latestMillis) {
     }
 
     public StorageTime plusMillis(long millis) {
-        return new StorageTime(earliestMillis + millis, latestMillis + millis);
+        return new StorageTime(isConfirmed() ? earliestMillis + millis : 0, latestMillis + millis);
+    }
+
+    public boolean isConfirmed() {
+        return earliestMillis != 0;
     }
 
     /** Returns whether a majority of the clocks has reached {@code epochMillis}. */

@@ -120,7 +120,9 @@ final class RetentionBuckets {
 
     private void addTarget(RefLosses.Target target) {
         // While a node is down, the time of a record can come from a clock that is ahead.
-        long epochMillis = Math.min(target.loss().epochMillis(), time.latestMillis());
+        long epochMillis = time.isConfirmed()
+                ? Math.min(target.loss().epochMillis(), time.latestMillis())
+                : target.loss().epochMillis();
         if (current == null || getWindow(epochMillis) < getWindow(current.getEndEpochMillis())) {
             if (current != null) {
                 finishBucket(current, Bucket.getDefaultInstance());

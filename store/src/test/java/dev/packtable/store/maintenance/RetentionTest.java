@@ -59,7 +59,7 @@ class RetentionTest {
     private static final Duration GRACE_PERIOD = Duration.ofMinutes(15);
     private static final Duration YEAR = Duration.ofDays(365);
     private static final String TOPIC = "refs/heads/topic";
-    private static final int OBJECTS_PER_COMMIT = 3;
+    private static final long OBJECTS_PER_COMMIT = 3;
 
     private final class ClockedTable extends InMemoryMetadataTable {
         int clusterVersion = 4;

@@ -8,6 +8,7 @@ import dev.packtable.table.StorageTime;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,7 @@ public final class ClusterClock {
     /** A read waits for no further node once its bounds are this close. */
     private static final long MAX_SPREAD_MILLIS = 1_000;
 
-    /** {@code offset} is the storage time minus the monotonic clock. */
-    private record Reading(StorageTime offset, long monotonicMillis) {}
+    private record Reading(StorageTime time, long monotonicMillis) {}
 
     private final ClusterConnection cluster;
     private final LongSupplier nanoClock;
@@ -48,9 +48,10 @@ public final class ClusterClock {
         }));
     }
 
-    /** Returns nothing until a majority has answered once. */
+    /** Returns nothing until a node has answered once. */
     public Optional<StorageTime> findEstimate() {
-        return Optional.ofNullable(lastReading).map(reading -> reading.offset().plusMillis(getMonotonicMillis()));
+        return Optional.ofNullable(lastReading)
+                .map(reading -> reading.time().plusMillis(getMonotonicMillis() - reading.monotonicMillis()));
     }
 
     public CompletableFuture<StorageTime> readTime(Scheduler scheduler) {
@@ -67,15 +68,14 @@ public final class ClusterClock {
                                 return CompletableFuture.completedFuture(time.get());
                             }
                             if (deadline.isExpired()) {
-                                throw new UnavailableException(
-                                        "no majority of the storage nodes has reported its time");
+                                throw new UnavailableException("no storage node has reported its time");
                             }
                             return scheduler.sleep(deadline.getRetryDelay()).thenCompose(_ -> readTime(deadline));
                         },
                         scheduler);
     }
 
-    /** Completes with nothing if no majority answers. */
+    /** Completes with nothing if no node answers. */
     private CompletableFuture<Optional<StorageTime>> pingNodes() {
         List<NodeRecord> nodes = cluster.getMap().getNodes();
         Poll poll = new Poll(nodes.size());
@@ -94,7 +94,11 @@ public final class ClusterClock {
     /** One ping of every node. */
     private final class Poll {
         private final CompletableFuture<Optional<StorageTime>> result = new CompletableFuture<>();
-        private final List<Long> offsets = new ArrayList<>();
+        private final long startMillis = getMonotonicMillis();
+
+        /** What each node's clock showed at {@link #startMillis}. */
+        private final List<Long> clockMillis = new ArrayList<>();
+
         private final int quorumSize;
         private int pendingCount;
 
@@ -105,20 +109,29 @@ public final class ClusterClock {
 
         /** {@code epochMillis} is 0 if the ping failed. */
         synchronized void addAnswer(long epochMillis) {
-            long monotonicMillis = getMonotonicMillis();
+            long elapsedMillis = getMonotonicMillis() - startMillis;
             pendingCount--;
             if (epochMillis != 0) {
-                offsets.add(epochMillis - monotonicMillis);
+                clockMillis.add(epochMillis - elapsedMillis);
             }
-            if (offsets.size() >= quorumSize) {
-                StorageTime offset = StorageTime.ofQuorum(offsets, quorumSize);
-                if (pendingCount == 0 || offset.latestMillis() - offset.earliestMillis() <= MAX_SPREAD_MILLIS) {
-                    lastReading = new Reading(offset, monotonicMillis);
-                    result.complete(Optional.of(offset.plusMillis(monotonicMillis)));
+            if (clockMillis.size() >= quorumSize) {
+                StorageTime time = StorageTime.ofQuorum(clockMillis, quorumSize);
+                if (pendingCount == 0 || time.latestMillis() - time.earliestMillis() <= MAX_SPREAD_MILLIS) {
+                    finish(time.plusMillis(elapsedMillis));
                 }
+            } else if (pendingCount == 0 && !clockMillis.isEmpty()) {
+                // The minority that answers may be behind, which an earlier reading corrects.
+                finish(StorageTime.ofUnconfirmed(Math.max(
+                        Collections.max(clockMillis) + elapsedMillis,
+                        findEstimate().map(StorageTime::latestMillis).orElse(0L))));
             } else if (pendingCount == 0) {
                 result.complete(Optional.empty());
             }
+        }
+
+        private void finish(StorageTime time) {
+            lastReading = new Reading(time, getMonotonicMillis());
+            result.complete(Optional.of(time));
         }
     }
 }

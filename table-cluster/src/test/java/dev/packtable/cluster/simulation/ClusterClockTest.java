@@ -43,13 +43,22 @@ class ClusterClockTest {
     }
 
     @Test
-    void readFailsWithoutMajorityAndEstimateAdvances() {
+    void minorityEndsNothingAndStartsNothingEarly() {
         assertAccurate(readTime());
         cluster.nodes.get(0).kill();
         cluster.nodes.get(1).kill();
 
+        for (int yearCount : new int[] {-1, 2}) {
+            cluster.nodes.get(2).clockOffsetMillis += yearCount * YEAR_MILLIS;
+
+            StorageTime time = readTime();
+
+            assertThat(time.hasReached(1)).isFalse();
+            assertThat(time.latestMillis()).isGreaterThan(getTrueMillis() - TOLERANCE_MILLIS);
+        }
+        cluster.nodes.get(2).kill();
         assertThatThrownBy(this::readTime).isInstanceOf(UnavailableException.class);
-        assertAccurate(client.clock.findEstimate().orElseThrow());
+        assertThat(client.clock.findEstimate()).isPresent();
     }
 
     @Test
