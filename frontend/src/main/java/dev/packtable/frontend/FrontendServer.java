@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
 /** A running front end. Thread-safe. */
 public final class FrontendServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendServer.class);
-    private static final Duration HEARTBEAT_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final FrontendConfig config;
@@ -138,11 +137,11 @@ public final class FrontendServer implements AutoCloseable {
         usage.startTasks(tracker::reportActiveUsage);
         scheduleTask(
                 () -> {
+                    heartbeats.sendDue();
                     tracker.chargeLongTasks();
                     admission.runControlLoop(Math.max(httpServer.getConnectionCount(), tracker.getActiveCount()));
                 },
                 AdmissionController.CONTROL_INTERVAL);
-        scheduleTask(heartbeats::sendDue, HEARTBEAT_CHECK_INTERVAL);
         scheduleTask(statistics::recordSample, RequestStatistics.SAMPLE_INTERVAL);
         if (certificate != null) {
             scheduleTask(certificate::reloadIfChanged, CERTIFICATE_CHECK_INTERVAL);

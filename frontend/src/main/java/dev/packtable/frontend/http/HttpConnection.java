@@ -168,6 +168,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         isHandlerRunning = true;
         Exchange exchange = new Exchange(this, request);
         requestBody = exchange.getRequestBody();
+        if (router.startsBriefly(exchange)) {
+            exchange.getRequest().allowFirstRunOn(channel.eventLoop());
+        }
         exchange.getRequest().startThread(acceptDelayNanos, () -> router.serve(exchange));
         acceptDelayNanos = 0;
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the route that matches a request, and turns its failure into an error response. Thread-safe. */
 public final class Router {
     private static final int RETRY_AFTER_SECONDS = 2;
+    private static final int MAX_BRIEF_BODY_BYTES = 4 << 10;
 
     /** Two or more segments, and no path of the REST API. {@link #matchPath} makes it end before {@code /-/}. */
     private static final String REPOSITORY_REGEX = "(?!api/v1/repositories/)(?<repository>[^/]+/.{1,300})";
@@ -24,12 +25,28 @@ public final class Router {
     private record CompiledRoute(Route route, String suffix, boolean hasRepository, Pattern pathPattern) {}
 
     private final List<CompiledRoute> routes;
+    private final List<CompiledRoute> briefRoutes;
     private final RequestTracker tracker;
 
     /** Routes are tried in order, so the busiest should come first. */
     public Router(List<Route> routes, RequestTracker tracker) {
         this.routes = routes.stream().map(Router::compileRoute).toList();
+        briefRoutes = this.routes.stream()
+                .filter(compiled -> compiled.route().startsBriefly())
+                .toList();
         this.tracker = tracker;
+    }
+
+    /** Returns whether {@code exchange} has a small body, and a route that {@linkplain Route#startsBriefly starts briefly}. */
+    boolean startsBriefly(Exchange exchange) {
+        if (exchange.isMalformed() || exchange.getHeader(HttpHeaderNames.CONTENT_ENCODING) != null) {
+            return false;
+        }
+        long bodyBytes = exchange.getContentLength();
+        String path = exchange.getRawPath();
+        return bodyBytes >= 0
+                && bodyBytes <= MAX_BRIEF_BODY_BYTES
+                && briefRoutes.stream().anyMatch(route -> path.endsWith(route.suffix()));
     }
 
     void serve(Exchange exchange) {

@@ -7,6 +7,7 @@ import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -74,6 +75,14 @@ public final class ActiveRequest {
         if (current != null) {
             current.setCommitWaitListener(listener);
         }
+    }
+
+    /**
+     * Lets a lightly loaded front end run the main thread on {@code eventLoop} until it first waits, which saves waking a carrier.
+     * That loop must call this method and then {@link #startThread}.
+     */
+    public void allowFirstRunOn(Executor eventLoop) {
+        executor.allowFirstRunOn(eventLoop);
     }
 
     /** Runs {@code handler} on the request's main thread. The transport has already delayed it by {@code priorDelayNanos}. */

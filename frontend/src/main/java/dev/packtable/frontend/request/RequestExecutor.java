@@ -19,6 +19,7 @@ final class RequestExecutor implements RequestThreads {
     /** A task whose subject and pool have used all CPU time gives way to others for at most this long. */
     private static final long MAX_SHARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final RunRate RUN_RATE = new RunRate(System.nanoTime());
     private static final ThreadLocal<CpuMeter> CARRIER_METER = ThreadLocal.withInitial(CpuMeter::new);
 
     /** The admission slots and queues of their requests bound the number of these threads. */
@@ -37,6 +38,7 @@ final class RequestExecutor implements RequestThreads {
     private volatile @Nullable Runnable mainContinuation;
 
     private volatile @Nullable CpuMeter mainCarrierMeter;
+    private @Nullable Executor firstRunExecutor;
 
     RequestExecutor(ActiveRequest request, RequestUsage usage) {
         this.request = request;
@@ -80,6 +82,10 @@ final class RequestExecutor implements RequestThreads {
         }
     }
 
+    void allowFirstRunOn(Executor eventLoop) {
+        firstRunExecutor = eventLoop;
+    }
+
     void startVirtualThread(Runnable task) {
         RequestScheduler.startVirtualThread(scheduler, task);
     }
@@ -92,24 +98,32 @@ final class RequestExecutor implements RequestThreads {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private void scheduleContinuation(Runnable continuation) {
+        long nowNanos = System.nanoTime();
+        boolean isLightlyLoaded = RUN_RATE.recordRun(nowNanos);
         if (mainContinuation == null) {
             mainContinuation = continuation;
+            if (firstRunExecutor != null && isLightlyLoaded) {
+                firstRunExecutor.execute(() -> runContinuation(continuation, new CpuMeter()));
+                return;
+            }
         }
-        long nowNanos = System.nanoTime();
         long ageNanos = nowNanos - request.getArrivalNanos();
         RequestScheduler.submit(
                 () -> {
-                    CpuMeter meter = CARRIER_METER.get();
-                    if (continuation == mainContinuation) {
-                        mainCarrierMeter = meter;
-                    }
-                    continuation.run();
-                    meter.chargeTo(usage);
+                    runContinuation(continuation, CARRIER_METER.get());
                     usage.yieldIfDominant();
                 },
                 nowNanos,
                 computeDeadlineNanos(nowNanos, ageNanos, usage.getCpuNanos(), usage.getCpuShare()));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void runContinuation(Runnable continuation, CpuMeter meter) {
+        if (continuation == mainContinuation) {
+            mainCarrierMeter = meter;
+        }
+        continuation.run();
+        meter.chargeTo(usage);
     }
 }

@@ -49,8 +49,14 @@ public final class SmartHttpRoutes {
                         HttpMethod.POST,
                         BASE_PATH + "git-upload-pack",
                         "upload_pack",
-                        exchange -> serveCommands(exchange, GitService.UPLOAD_PACK)),
-                new Route(HttpMethod.GET, BASE_PATH + "info/refs", "info_refs", this::serveAdvertisement),
+                        exchange -> serveCommands(exchange, GitService.UPLOAD_PACK),
+                        /* startsBriefly= */ true),
+                new Route(
+                        HttpMethod.GET,
+                        BASE_PATH + "info/refs",
+                        "info_refs",
+                        this::serveAdvertisement,
+                        /* startsBriefly= */ true),
                 new Route(
                         HttpMethod.POST,
                         BASE_PATH + "git-receive-pack",

@@ -43,6 +43,34 @@ final class RequestExecutorTest {
     }
 
     @Test
+    void onlyTheFirstRunUsesTheEventLoop() {
+        // Other tests of this process can raise the rate of runs, which sends a request to the carriers.
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            List<Runnable> loopTasks = new CopyOnWriteArrayList<>();
+            AtomicBoolean isStarted = new AtomicBoolean();
+            CompletableFuture<Void> reply = new CompletableFuture<>();
+            CompletableFuture<Void> end = new CompletableFuture<>();
+            ActiveRequest briefRequest = new ActiveRequest("test", null);
+            briefRequest.allowFirstRunOn(loopTasks::add);
+            briefRequest.startThread(0, () -> {
+                isStarted.set(true);
+                reply.join();
+                end.complete(null);
+            });
+            try {
+                assertThat(loopTasks).hasSize(1);
+                assertThat(isStarted).isFalse();
+                loopTasks.getFirst().run();
+                assertThat(isStarted).isTrue();
+            } finally {
+                reply.complete(null);
+            }
+            end.join();
+            assertThat(loopTasks).hasSize(1);
+        });
+    }
+
+    @Test
     void chargesPlatformTaskWhileItRunsButNotWhileItWaits() {
         CompletableFuture<Long> threadNanos = new CompletableFuture<>();
         CompletableFuture<Void> end = new CompletableFuture<>();
