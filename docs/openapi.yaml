@@ -88,7 +88,10 @@ paths:
               type: object
               required: [tasks]
               properties:
-                tasks: {type: array, items: {enum: [detach, gc, compact, verify]}}
+                tasks:
+                  type: array
+                  items: {enum: [detach, gc, compact, verify]}
+                  description: compact also builds the static packs that docs/static-packs.md describes.
       responses:
         "200":
           description: The tasks are done, unless a stream ends with a problem.

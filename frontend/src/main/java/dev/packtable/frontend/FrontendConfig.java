@@ -3,6 +3,7 @@ package dev.packtable.frontend;
 import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.affinity.AffinityConfig;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokenSigningKey at least 32 bytes, and the same on every front end
  * @param allowPlaintext whether to serve HTTP without TLS beyond loopback, as behind a proxy that terminates TLS
+ * @param packBaseUrl the base of the URLs of static packs, or null for that of each request
  * @param drainDelay how long a shutdown keeps accepting connections, so that load balancers can notice it first
  * @param drainTimeout how long a shutdown takes at most, {@code drainDelay} included
  * @param affinity null if the front end neither forwards requests nor receives forwarded ones
@@ -24,6 +26,7 @@ public record FrontendConfig(
         boolean allowPlaintext,
         @Nullable Ssh ssh,
         ForgeUrls forge,
+        @Nullable URI packBaseUrl,
         Duration drainDelay,
         Duration drainTimeout,
         boolean hasAccessLog,
@@ -42,6 +45,7 @@ public record FrontendConfig(
             throw new IllegalArgumentException(
                     "the admin token must have at least " + MIN_ADMIN_TOKEN_LENGTH + " characters");
         }
+        ForgeUrls.checkBaseUrl(packBaseUrl, "pack_base_url");
         if (drainDelay.compareTo(drainTimeout) > 0) {
             throw new IllegalArgumentException("drain_delay must not exceed drain_timeout, which includes it");
         }

@@ -3,6 +3,7 @@ package dev.packtable.frontend;
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.ForgeClient;
 import dev.packtable.frontend.access.LfsServer;
+import dev.packtable.frontend.access.PackUrlSigner;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.SshAuthorizer;
@@ -20,6 +21,7 @@ import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.RequestTracker;
 import dev.packtable.frontend.smarthttp.LfsRoutes;
 import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
+import dev.packtable.frontend.smarthttp.StaticPackRoute;
 import dev.packtable.frontend.ssh.GitSshServer;
 import dev.packtable.frontend.ssh.SshKeyStore;
 import dev.packtable.frontend.ssh.SshServices;
@@ -82,8 +84,15 @@ public final class FrontendServer implements AutoCloseable {
         ForgeClient forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
         PushAuthorizer pushAuthorizer = new PushAuthorizer(config.forge().preReceiveUrl(), forge);
         LfsServer lfs = new LfsServer(config.forge().lfsUrl(), access, forge);
-        GitProtocol protocol =
-                new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
+        PackUrlSigner packUrlSigner = new PackUrlSigner(config.tokenSigningKey());
+        GitProtocol protocol = new GitProtocol(
+                access,
+                pushAuthorizer,
+                admission,
+                heartbeats,
+                limits.advertisementCacheBytes(),
+                packUrlSigner,
+                config.packBaseUrl());
         SshKeyStore sshKeys = new SshKeyStore(services.metadata(), services.store());
         RequestStatistics statistics = new RequestStatistics(services.registry());
         affinity = new AffinityService(
@@ -106,6 +115,7 @@ public final class FrontendServer implements AutoCloseable {
                         usage,
                         services.registry()));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
+        routes.add(new StaticPackRoute(services.store(), admission, packUrlSigner).createRoute());
         routes.addAll(new OperatorRoutes(
                         services,
                         authenticator,

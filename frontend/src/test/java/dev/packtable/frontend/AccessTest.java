@@ -225,6 +225,7 @@ final class AccessTest extends FrontendTestBase {
                         false,
                         null,
                         new ForgeUrls(null, null, null),
+                        /* packBaseUrl= */ null,
                         Duration.ZERO,
                         Duration.ZERO,
                         /* hasAccessLog= */ false,

@@ -93,6 +93,7 @@ final class TestFrontend implements AutoCloseable {
     FrontendConfig.Ssh ssh;
     URI preReceiveUrl;
     URI lfsUrl;
+    URI packBaseUrl;
     URI sshAuthorizationUrl;
     Duration drainDelay = Duration.ZERO;
     Duration drainTimeout = Duration.ZERO;
@@ -141,6 +142,7 @@ final class TestFrontend implements AutoCloseable {
                         false,
                         ssh,
                         new ForgeUrls(preReceiveUrl, lfsUrl, sshAuthorizationUrl),
+                        packBaseUrl,
                         drainDelay,
                         drainTimeout,
                         /* hasAccessLog= */ false,

@@ -85,6 +85,16 @@ public interface Repository {
     PackResponse planPack(FetchRequest request);
 
     /**
+     * Returns a static pack all of whose objects {@code request} wants, if that is a full clone.
+     *
+     * @throws InvalidRequestException as {@link #planPack}
+     */
+    Optional<StaticPack.Offer> offerStaticPack(FetchRequest request);
+
+    /** Returns the static pack with {@code name}, if refs that are not hidden reach all of its objects. */
+    Optional<StaticPack> findStaticPack(String name);
+
+    /**
      * Stores a pack and updates refs. The push is durable on return.
      *
      * @param pack the pack, or null if none follows the commands; it is closed once its trailer has been read, and

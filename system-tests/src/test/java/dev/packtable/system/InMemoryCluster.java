@@ -88,6 +88,7 @@ final class InMemoryCluster implements AutoCloseable {
                         false,
                         null,
                         new ForgeUrls(null, null, null),
+                        /* packBaseUrl= */ null,
                         Duration.ZERO,
                         Duration.ZERO,
                         /* hasAccessLog= */ false,

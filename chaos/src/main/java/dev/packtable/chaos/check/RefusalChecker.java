@@ -133,11 +133,7 @@ final class RefusalChecker {
             return overlaps(preempted, other -> removesRepository(other, removal.group(1)));
         }
         if (detail.contains("outlasted the grace period")) {
-            return preempted.endNanos() - preempted.startNanos() >= MIN_GRACE_PERIOD.toNanos()
-                    || overlaps(
-                            preempted,
-                            other -> other instanceof Request.InjectFault fault
-                                    && fault.fault().equals("WRONG_CLOCKS"));
+            return mayHaveOutlastedGracePeriod(preempted);
         }
         String name = switch (preempted.request()) {
             case Request.CopyRepository copy -> copy.source();
@@ -147,11 +143,21 @@ final class RefusalChecker {
         if (DELETED_POOL.matcher(detail).find()) {
             return overlaps(preempted, other -> removesRepository(other, name));
         }
-        if (detail.contains("not our ref")) {
-            return overlaps(preempted, other -> removesRepository(other, name) || dropsHistory(other, name));
+        boolean isStaticPackGone = detail.contains("error: 404");
+        if (isStaticPackGone || detail.contains("not our ref")) {
+            return overlaps(preempted, other -> removesRepository(other, name) || dropsHistory(other, name))
+                    || (isStaticPackGone && mayHaveOutlastedGracePeriod(preempted));
         }
         // What remains describes the source of a write or comparison, which a request's record does not name.
         return preempted.request() instanceof Request.UpdateRefs || detail.contains("source repository");
+    }
+
+    private boolean mayHaveOutlastedGracePeriod(Operation operation) {
+        return operation.endNanos() - operation.startNanos() >= MIN_GRACE_PERIOD.toNanos()
+                || overlaps(
+                        operation,
+                        other -> other instanceof Request.InjectFault fault
+                                && fault.fault().equals("WRONG_CLOCKS"));
     }
 
     private boolean overlaps(Operation operation, Predicate<Request> isCause) {

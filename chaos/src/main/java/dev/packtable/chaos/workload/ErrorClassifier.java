@@ -19,6 +19,7 @@ final class ErrorClassifier {
                     "deleted during the request|pool \\S+ was deleted|"
                             + "outlasted the grace period|source repository \\S+ is not in the pool of",
                     Outcome.PREEMPTED),
+            createRule("failed to get '\\w+' url .*\n.*error: 404", Outcome.PREEMPTED),
             createRule("HTTP 429|error: 429|rate limit exceeded|an operator has blocked", Outcome.LIMITED),
             createRule("HTTP 503|retry later", Outcome.REFUSED),
             createRule("repository \\S+ not found", Outcome.NOT_FOUND),

@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class StockGitClient implements AutoCloseable {
     private static final int TIMEOUT_EXIT_CODE = 124;
     private static final Pattern CORRUPTION = Pattern.compile(
-            "inflate|corrupt|fsck error|bad object|appears twice|did not receive expected object|has \\d+ unresolved delta");
+            "inflate|corrupt|fsck error|bad object|appears twice|did not receive expected object|has \\d+ unresolved delta"
+                    + "|does not match expected hash|finish_http_pack_request");
     private static final Pattern TRANSPORT_FAILURE = Pattern.compile(
             "error: 50[34]|HTTP 50[34]|curl (18|52|55|56|7) |connect to|Empty reply|[Cc]onnection reset|transfer closed"
                     + "|gnutls_handshake|GnuTLS recv error|SSL_(connect|read)|TLS connect error"
-                    + "|closed by remote host|Connection closed by \\S+ port|client_loop: send disconnect");
+                    + "|closed by remote host|Connection closed by \\S+ port|client_loop: send disconnect"
+                    + "|failed to get '\\w+' url .*\n(?!The requested URL returned error)");
 
     private final RecordingClient client;
     private final WorkloadState state;
@@ -67,7 +69,8 @@ final class StockGitClient implements AutoCloseable {
                         "GIT_CONFIG_VALUE_0",
                         "Authorization: Basic " + Base64.getEncoder().encodeToString(credentials))
                 .withArguments(client.getEndpoint().timeout().toSeconds(), "git", "-C", directory)
-                .withArguments("-c", "transfer.fsckObjects=true", "-c", "protocol.version=" + protocolVersion);
+                .withArguments("-c", "transfer.fsckObjects=true", "-c", "protocol.version=" + protocolVersion)
+                .withArguments("-c", "fetch.uriProtocols=http,https");
     }
 
     /** Recorded as a listing, because git does not tell its wants. It hashes the objects itself. */

@@ -32,6 +32,7 @@ public record FrontendSettings(
         Optional<URI> preReceiveUrl,
         Optional<URI> lfsUrl,
         Optional<URI> sshAuthorizationUrl,
+        Optional<URI> packBaseUrl,
         Optional<Boolean> accessLog,
         Optional<Duration> warmUpTime,
         Optional<Duration> drainDelay,
@@ -70,6 +71,7 @@ public record FrontendSettings(
                                 server.hostKeyFile().path()))
                         .orElse(null),
                 new ForgeUrls(preReceiveUrl.orElse(null), lfsUrl.orElse(null), sshAuthorizationUrl.orElse(null)),
+                packBaseUrl.orElse(null),
                 drainDelay.orElse(timeout.dividedBy(4)),
                 timeout,
                 accessLog.orElse(true),

@@ -110,6 +110,7 @@ final class WarmUp {
                 false,
                 null,
                 new ForgeUrls(null, null, null),
+                /* packBaseUrl= */ null,
                 Duration.ZERO,
                 Duration.ZERO,
                 /* hasAccessLog= */ false,

@@ -16,11 +16,15 @@ public record ForgeUrls(
         @Nullable URI sshAuthorizationUrl) {
     public ForgeUrls {
         checkUrl(preReceiveUrl, "the pre-receive URL");
-        checkUrl(lfsUrl, "the LFS URL");
+        checkBaseUrl(lfsUrl, "the LFS URL");
         checkUrl(sshAuthorizationUrl, "the SSH authorization URL");
-        if (lfsUrl != null
-                && (lfsUrl.getUserInfo() != null || lfsUrl.getQuery() != null || lfsUrl.getFragment() != null)) {
-            throw new IllegalArgumentException("the LFS URL must have no credentials, query or fragment");
+    }
+
+    /** Throws unless {@code url} is null, or can be given to clients with a path appended. */
+    public static void checkBaseUrl(@Nullable URI url, String description) {
+        checkUrl(url, description);
+        if (url != null && (url.getUserInfo() != null || url.getQuery() != null || url.getFragment() != null)) {
+            throw new IllegalArgumentException(description + " must have no credentials, query or fragment");
         }
     }
 

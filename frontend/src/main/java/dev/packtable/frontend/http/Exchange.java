@@ -21,11 +21,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
     private static final AsciiString REQUEST_ID = AsciiString.cached("x-request-id");
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString FORWARDED_PROTOCOL = AsciiString.cached("x-forwarded-proto");
+    private static final Pattern HOST_SYNTAX = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
     private static final Pattern REQUEST_ID_SYNTAX = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
     private final HttpConnection connection;
@@ -77,6 +81,15 @@ public final class Exchange {
 
     public @Nullable String getHeader(CharSequence name) {
         return requestHead.headers().get(name);
+    }
+
+    /** Returns the scheme, host and port that the client used. Its headers decide them, so only that client may get the result. */
+    public Optional<String> findOrigin() {
+        boolean isHttps = connection.getChannel().pipeline().get(SslHandler.class) != null
+                || "https".equalsIgnoreCase(getHeader(FORWARDED_PROTOCOL));
+        return Optional.ofNullable(getHeader(HttpHeaderNames.HOST))
+                .filter(host -> HOST_SYNTAX.matcher(host).matches())
+                .map(host -> (isHttps ? "https://" : "http://") + host);
     }
 
     /** Returns -1 for a chunked body. */
@@ -133,6 +146,16 @@ public final class Exchange {
     public void setStatus(int status) {
         request.setStatus(status);
         responseHead.setStatus(HttpResponseStatus.valueOf(status));
+    }
+
+    /** Sets the status 304 and returns true if the client has the content with the entity tag {@code tag}. */
+    public boolean trySetNotModified(String tag) {
+        String cachedTags = getHeader(HttpHeaderNames.IF_NONE_MATCH);
+        boolean isCached = cachedTags != null && (cachedTags.equals("*") || cachedTags.contains(tag));
+        if (isCached) {
+            setStatus(HttpResponseStatus.NOT_MODIFIED.code());
+        }
+        return isCached;
     }
 
     public void setHeader(CharSequence name, Object value) {

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 /** Collects the arguments of a fetch, which both protocol versions spell alike. Not thread-safe. */
 final class FetchArguments {
     private static final int MAX_DEEPEN_NOT_COUNT = 1_000;
+    private static final int MAX_URI_PROTOCOL_COUNT = 16;
     private static final String AGENT_PREFIX = "agent=";
 
     private final Supplier<Grant> grantSupplier;
@@ -29,6 +30,7 @@ final class FetchArguments {
     private final List<ObjectId> shallowIds = new ArrayList<>();
     private final List<String> excludedRefNames = new ArrayList<>();
     private ObjectFilter filter = ObjectFilter.NONE;
+    private List<String> uriProtocols = List.of();
     private int depth;
     private String agent = "";
     private OptionalLong sinceEpochSeconds = OptionalLong.empty();
@@ -48,6 +50,7 @@ final class FetchArguments {
                 sinceEpochSeconds =
                         OptionalLong.of(ProtocolLines.parseNumber("deepen-since", argument, 0, Long.MAX_VALUE));
             case "deepen-not" -> excludedRefNames.add(argument);
+            case "packfile-uris" -> uriProtocols = List.of(argument.split(",", MAX_URI_PROTOCOL_COUNT));
             case "filter" -> filter = FilterParser.parseFilter(argument);
             case "thin-pack", "ofs-delta", "include-tag", "no-progress", "deepen-relative", "wait-for-done", "done" ->
                 flags.add(line);
@@ -70,6 +73,11 @@ final class FetchArguments {
 
     List<ObjectId> getWants() {
         return wants;
+    }
+
+    /** Returns the URL schemes from which the client can download a static pack. */
+    List<String> getUriProtocols() {
+        return uriProtocols;
     }
 
     boolean isDeepening() {

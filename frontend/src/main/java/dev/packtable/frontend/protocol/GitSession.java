@@ -18,6 +18,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */
@@ -54,7 +55,8 @@ public final class GitSession implements AutoCloseable {
     public void writeAdvertisement() throws IOException {
         permit.admitNewCommand(call.service() == GitService.RECEIVE_PACK ? Workload.PUSH : Workload.SMALL);
         if (call.isVersion2()) {
-            UploadPackV2.writeCapabilities(writer, readObjectFormat());
+            UploadPackV2.writeCapabilities(
+                    writer, readObjectFormat(), findStaticPackUrls().isPresent());
         } else {
             Repository repository = openForListing();
             if (call.isStateless()) {
@@ -168,6 +170,11 @@ public final class GitSession implements AutoCloseable {
                 writer.flush();
             }
         });
+    }
+
+    /** Returns nothing if neither {@code pack_base_url} nor the request gives a base for them. */
+    Optional<StaticPackUrls> findStaticPackUrls() {
+        return protocol.findStaticPackUrls(call);
     }
 
     ActiveRequest getRequest() {

@@ -12,6 +12,7 @@ import dev.packtable.store.RequestCpu;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits, plans and streams one pack. The client gets keep-alives until the pack starts. */
@@ -30,6 +31,7 @@ final class PackSender {
     private final PacketWriter writer;
     private final boolean isQuiet;
     private final IoTask preamble;
+    private Supplier<PackResponse> planner;
     private boolean isPreambleWritten;
     private boolean isLarge;
     private boolean hasSlot;
@@ -58,6 +60,12 @@ final class PackSender {
         this.writer = session.getWriter();
         this.isQuiet = arguments.getFlags().contains("no-progress");
         this.preamble = preamble;
+        planner = () -> repository.planPack(request);
+    }
+
+    /** Makes the pack that of {@code remainderPlanner}, because the client downloads the other objects. */
+    void setPlanner(Supplier<PackResponse> remainderPlanner) {
+        planner = remainderPlanner;
     }
 
     /** As from stock git, these lines have no LF. libgit2 refuses one. */
@@ -133,9 +141,7 @@ final class PackSender {
     }
 
     private PackResponse planPack() {
-        return isLarge
-                ? RequestCpu.callOnPlatformThread(() -> repository.planPack(request))
-                : repository.planPack(request);
+        return isLarge ? RequestCpu.callOnPlatformThread(planner::get) : planner.get();
     }
 
     private boolean tryAcquireSlot() {

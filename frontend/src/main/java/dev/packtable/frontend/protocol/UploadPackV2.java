@@ -5,15 +5,18 @@ import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.StaticPack;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** One command of protocol v2. See gitprotocol-v2(5). */
 final class UploadPackV2 {
-    private static final List<String> CAPABILITIES = List.of(
-            "version 2", "agent=packtable", "ls-refs=unborn", "fetch=shallow wait-for-done filter", "server-option");
+    private static final String FETCH_CAPABILITY = "fetch=shallow wait-for-done filter";
+    private static final List<String> CAPABILITIES =
+            List.of("version 2", "agent=packtable", "ls-refs=unborn", FETCH_CAPABILITY, "server-option");
     private static final String COMMAND_PREFIX = "command=";
 
     private final GitSession session;
@@ -30,9 +33,10 @@ final class UploadPackV2 {
         this.arguments = new FetchArguments(session::getGrant, clientFormat);
     }
 
-    static void writeCapabilities(PacketWriter writer, ObjectFormat format) throws IOException {
+    static void writeCapabilities(PacketWriter writer, ObjectFormat format, boolean hasStaticPacks) throws IOException {
         for (String capability : CAPABILITIES) {
-            writer.writeLine(capability);
+            writer.writeLine(
+                    hasStaticPacks && capability.equals(FETCH_CAPABILITY) ? capability + " packfile-uris" : capability);
         }
         writer.writeLine(ClientFormat.formatCapability(format));
         writer.writeFlushPacket();
@@ -126,10 +130,22 @@ final class UploadPackV2 {
 
     private void sendPack(Repository repository) throws IOException {
         FetchRequest request = arguments.createRequest(repository, haves);
+        Optional<StaticPackUrls> urls = arguments.getUriProtocols().isEmpty()
+                ? Optional.empty()
+                : session.findStaticPackUrls().filter(found -> found.hasScheme(arguments.getUriProtocols()));
+        Optional<StaticPack.Offer> offer = urls.flatMap(_ -> repository.offerStaticPack(request));
         PackSender sender = new PackSender(session, arguments, repository, request, () -> {
+            if (offer.isPresent()) {
+                StaticPack pack = offer.get().pack();
+                writer.writeLine("packfile-uris");
+                writer.writeLine(pack.getHash().name() + " "
+                        + urls.orElseThrow().formatUrl(repository, pack, session.getGrant()));
+                writer.writeDelimiterPacket();
+            }
             writer.writeLine("packfile");
             writer.startSideBand(Set.of("side-band-64k"));
         });
+        offer.ifPresent(found -> sender.setPlanner(found.remainderPlanner()));
         if (arguments.isDeepening() || arguments.isClientShallow()) {
             ShallowUpdate update = sender.computeShallowUpdate();
             writer.writeLine("shallow-info");

@@ -135,7 +135,7 @@ public final class SmartHttpRoutes {
         RepositoryName name =
                 new RepositoryName(removeSuffix(removeSuffix(exchange.getPathParameter("repository"), "/"), ".git"));
         exchange.getRequest().getUsage().setRepository(name.value());
-        return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);
+        return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true, exchange::findOrigin);
     }
 
     private static String removeSuffix(String text, String suffix) {

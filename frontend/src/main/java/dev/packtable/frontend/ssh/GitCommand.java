@@ -16,6 +16,7 @@ import dev.packtable.frontend.request.ResponseStream;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -108,6 +109,7 @@ record GitCommand(
                 name,
                 createGrantReader(request, name),
                 protocolParameters,
-                false);
+                false,
+                Optional::empty);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.PackUrlSigner;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -73,7 +75,8 @@ public final class ProtocolFuzzTest {
                 NAME,
                 () -> GRANT,
                 (flags & VERSION_2_FLAG) != 0 ? "version=2" : null,
-                (flags & STATELESS_FLAG) != 0);
+                (flags & STATELESS_FLAG) != 0,
+                () -> Optional.of("http://127.0.0.1"));
         GitStreams streams = new GitStreams(
                 new ByteArrayInputStream((flags & TEXT_FLAG) != 0 ? encodeText(input) : input),
                 new CapturedResponse(),
@@ -132,6 +135,8 @@ public final class ProtocolFuzzTest {
                         new UsageService(new InMemoryMetadataTable()).getRateLimits(),
                         registry),
                 new Heartbeats(),
-                1 << 20);
+                1 << 20,
+                new PackUrlSigner("signing-key-for-tests-0123456789abcdef"),
+                null);
     }
 }

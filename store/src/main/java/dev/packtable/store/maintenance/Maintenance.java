@@ -9,6 +9,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCells;
+import dev.packtable.store.pool.PoolSnapshot;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -16,6 +17,7 @@ import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.SweepSlice;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
@@ -142,6 +144,11 @@ public final class Maintenance {
 
         long removedCount = maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
         return new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+    }
+
+    /** Deletes {@code keys} after the grace period. {@code snapshot} was read before the write that dropped them. */
+    public void scheduleDeletion(PoolSnapshot snapshot, List<CellKey> keys) {
+        compactor.deletions().add(snapshot, keys);
     }
 
     /** Runs {@code task} under the lease for major work on {@code pool}. */

@@ -8,6 +8,7 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StaticPackCell;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.Segment;
@@ -93,6 +94,7 @@ public record PoolMaintenance(
             if (shouldCollect) {
                 PoolTransaction.run(runtime, "GC", _ -> finishCollection(lease, Mode.ERASE, progress));
             }
+            compactor.deletions().add(readPool().getSnapshot(), StaticPackCell.listStaleKeys(services, poolId));
             return removedCount;
         }
     }

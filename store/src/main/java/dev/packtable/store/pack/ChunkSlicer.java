@@ -62,6 +62,7 @@ final class ChunkSlicer {
      * the payload of an entry that spans chunks, the output ends at an entry boundary.
      */
     ChunkSelection writeEntries(EntryReencoder reencoder) throws IOException {
+        output.startChunk(selection.chunk().data(), chunk.getBytes());
         for (int start = entries.nextSetBit(0); start >= 0; start = entries.nextSetBit(start)) {
             int end = entries.nextClearBit(start);
             while (start < end) {
@@ -71,6 +72,7 @@ final class ChunkSlicer {
                 }
             }
         }
+        output.endChunk();
         output.flush();
         return new ChunkSelection(selection.chunk(), deferredEntries);
     }
@@ -126,6 +128,7 @@ final class ChunkSlicer {
         var continuations =
                 ContinuationReader.open(services, plan, chunk.getNumber(entry), selection.chunk(), firstContinuations);
         copyEntry(entry, baseOffset);
+        output.announceChunks(selection.chunk().continuations());
         continuations.copyTo(output);
     }
 

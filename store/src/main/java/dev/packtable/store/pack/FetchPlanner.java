@@ -72,7 +72,17 @@ public final class FetchPlanner {
                 listCommitIds(getUnshallowed()));
     }
 
+    /** Returns all that the wants reach. */
+    public RoaringBitmap computeWantedObjects() {
+        return graph.computeReachable(wants);
+    }
+
     public PackResponse planPack(TrailerCache trailers) {
+        return planPack(trailers, new RoaringBitmap());
+    }
+
+    /** The client gets {@code omitted} after this pack, so they cannot be its delta bases. */
+    public PackResponse planPack(TrailerCache trailers, RoaringBitmap omitted) {
         List<NumberedObject> tips = new ArrayList<>(wants);
         List<NumberedObject> haves = new ArrayList<>(objects.findAll(request.haves()));
         for (GraphNode commit : graph.getNodes(IntList.of(getUnshallowed().toArray()))) {
@@ -112,11 +122,12 @@ public final class FetchPlanner {
         if (request.includeTags()) {
             addFollowedTags(selected);
         }
+        selected.andNot(omitted);
+        PackPlan.Shape shape = omitted.isEmpty() ? selectShape(newTips) : PackPlan.Shape.EXCERPT;
         ClientBases clientBases = request.isThin() && !request.mayOmitShallowIds()
                 ? createClientBases(selected, common, client.getEdgeCommits(), newTips)
                 : ClientBases.of(new RoaringBitmap());
-        PackPlan plan =
-                new PackPlan(services, loader, selected, clientBases, selectShape(newTips), request.useOffsetDeltas());
+        PackPlan plan = new PackPlan(services, loader, selected, clientBases, shape, request.useOffsetDeltas());
         return new PackStreamer(services, plan, getShallowUpdate(), trailers);
     }
 

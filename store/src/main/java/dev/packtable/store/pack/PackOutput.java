@@ -1,6 +1,9 @@
 package dev.packtable.store.pack;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.PackHeader;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -10,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The destination of a pack's entries. It knows which objects it has received, and at which offsets. Not thread-safe. */
@@ -28,12 +32,19 @@ final class PackOutput {
     /** The offsets of bases that {@link #offsets} need not expect. */
     private final Int2LongMap retainedOffsets = new Int2LongOpenHashMap(0);
 
+    private final @Nullable PackRecorder recorder;
+
+    /** The chunk of the last {@link #startChunk}, and the array that holds it. Both are null without a recorder. */
+    private @Nullable ChunkAddress sourceAddress;
+
+    private byte @Nullable [] sourceBytes;
     private PackOffsets offsets;
     private long position = PackHeader.BYTES;
     private boolean isAtEntryBoundary = true;
 
     PackOutput(OutputStream output, PackPlan plan) {
         this.output = output;
+        recorder = output instanceof PackRecorder stream ? stream : null;
         format = plan.getLoader().getObjectFormat();
         buffer = ByteBuffer.allocate(Math.clamp(plan.getEstimatedBytes(), EntryHeader.MAX_BYTES, MAX_BUFFER_BYTES));
         offsets = plan.createOffsets();
@@ -57,6 +68,29 @@ final class PackOutput {
 
     void setAtEntryBoundary(boolean isAtEntryBoundary) {
         this.isAtEntryBoundary = isAtEntryBoundary;
+    }
+
+    /** Until {@link #endChunk}, a {@link PackRecorder} learns that writes from {@code bytes} are copies of {@code address}. */
+    void startChunk(ChunkAddress address, byte[] bytes) {
+        if (recorder != null) {
+            sourceAddress = address;
+            sourceBytes = bytes;
+        }
+    }
+
+    void endChunk() {
+        sourceBytes = null;
+    }
+
+    /** Tells a {@link PackRecorder} that the next bytes are all of {@code chunks}. */
+    void announceChunks(List<ChunkAddress> chunks) {
+        if (recorder != null) {
+            long chunkPosition = position;
+            for (ChunkAddress chunk : chunks) {
+                recorder.recordCopy(chunkPosition, chunk, 0, chunk.size());
+                chunkPosition += chunk.size();
+            }
+        }
     }
 
     void addEntry(int number, long offset) {
@@ -106,8 +140,12 @@ final class PackOutput {
     }
 
     /** Writes {@code bytes} from index {@code start} to {@code end}. */
+    @SuppressWarnings("ReferenceEquality") // Only the chunk's own array has its offsets.
     void write(byte[] bytes, int start, int end) throws IOException {
         int length = end - start;
+        if (bytes == sourceBytes) {
+            requireNonNull(recorder).recordCopy(position, requireNonNull(sourceAddress), start, length);
+        }
         if (length > buffer.remaining()) {
             flush();
         }

@@ -1,11 +1,13 @@
 package dev.packtable.store.pool;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StaticPackRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.Segment;
@@ -13,6 +15,8 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +27,7 @@ import java.util.function.Consumer;
 
 /**
  * Decides which chunks a pool needs. Thread-safe. Those are all chunks of each write that a metadata cell or an index of a ref log
- * names, and the single chunks that a compacted segment has reused from its inputs.
+ * names, those of each current static pack, and the single chunks that a compacted segment has reused from its inputs.
  */
 public record ChunkReferences(PoolMetadata metadata, ChunkStore chunks) {
     /** Returns those of {@code keys} that {@code pool} did not need at one instant during the call. */
@@ -58,11 +62,18 @@ public record ChunkReferences(PoolMetadata metadata, ChunkStore chunks) {
         /** Each reads a stored value that names further chunks. */
         private final Queue<Runnable> pendingReads = new ArrayDeque<>();
 
+        private final Set<ByteString> segmentWriteIds = new HashSet<>();
+        private final List<StaticPackRecord> staticPacks = new ArrayList<>();
+
         Search(PoolId pool, List<CellKey> keys, int pageSize) {
             keys.forEach(key -> keysByWrite
                     .computeIfAbsent(WriteId.parse(key.column()), _ -> new LinkedHashSet<>())
                     .add(key));
             metadata.forEachReferencedWrite(pool, pageSize, keysByWrite::remove, this::visitRecord);
+            staticPacks.stream()
+                    .filter(pack -> segmentWriteIds.containsAll(pack.getSegmentWriteIdsList()))
+                    .forEach(pack ->
+                            keysByWrite.remove(WriteId.parse(pack.getIndex().getWriteId())));
         }
 
         List<CellKey> findUnreferenced(Consumer<Runnable> readRunner) {
@@ -73,8 +84,13 @@ public record ChunkReferences(PoolMetadata metadata, ChunkStore chunks) {
         }
 
         private void visitRecord(Object record) {
-            if (record instanceof SegmentRecord segment && segment.getHasReusedChunks()) {
-                pendingReads.add(() -> visitHeader(segment.getHeader()));
+            if (record instanceof SegmentRecord segment) {
+                segmentWriteIds.add(segment.getHeader().getWriteId());
+                if (segment.getHasReusedChunks()) {
+                    pendingReads.add(() -> visitHeader(segment.getHeader()));
+                }
+            } else if (record instanceof StaticPackRecord pack) {
+                staticPacks.add(pack);
             } else if (record instanceof RefLogArchive archive) {
                 archive.getPagesList().stream()
                         .filter(page -> page.getLevel() > 0)

@@ -14,6 +14,7 @@ import dev.packtable.store.proto.RetentionRecord;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.SettingsChangeRecord;
 import dev.packtable.store.proto.SizeCheckpoint;
+import dev.packtable.store.proto.StaticPackRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KeyRange;
@@ -107,6 +108,10 @@ public final class PoolCell<T> {
     /** By member and scope: the size of what it reached at some time. Disposable. */
     public static final PoolCell<SizeCheckpoint> SIZE =
             defineRecord('z', SizeCheckpoint.parser(), checkpoint -> Stream.of(checkpoint.getObjects()));
+
+    /** By the first bytes of its hash: a {@link StaticPackCell}, whose chunks {@link ChunkReferences} decides. Since cluster version 4. */
+    public static final PoolCell<StaticPackRecord> STATIC_PACK =
+            defineRecord('y', StaticPackRecord.parser(), _ -> Stream.empty());
 
     /** By member, time and nonce: a {@code QuarantineRecord}. It is needed for seconds, so it keeps no chunk alive. */
     public static final PoolCell<StoredValue> QUARANTINE = defineRecord('q', StoredValue.parser(), null);

@@ -26,6 +26,7 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.Segment;
+import dev.packtable.store.staticpack.StaticPackVerifier;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ProgressCounter;
 import dev.packtable.table.CellKey;
@@ -73,11 +74,13 @@ final class Verifier {
         this.listener = listener;
     }
 
-    /** Verifies what the members share: the segments and the bitmap of dead objects. */
+    /** Verifies what the members share: the segments, the static packs and the bitmap of dead objects. */
     void verifyPool() {
         ObjectLoader loader = services.readPoolOrThrow(poolId).loader();
         repairValue(loader.getManifest().getControl().getDead());
         verifyNewObjects(loader);
+        new StaticPackVerifier(services)
+                .verifyPacks(loader, keys -> recordRepair(services.chunks().repair(keys)));
     }
 
     /** Returns whether all refs of {@code member}, their history and its ref log can be read. */

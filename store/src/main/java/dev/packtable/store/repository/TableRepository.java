@@ -21,6 +21,7 @@ import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.StaticPack;
 import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.history.GraphHistory;
 import dev.packtable.store.history.PoolBulkReader;
@@ -43,6 +44,7 @@ import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.staticpack.StaticPacks;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -71,6 +73,7 @@ record TableRepository(
         NameRegistry names,
         EventFeed events,
         PoolRenewer renewer,
+        StaticPacks staticPacks,
         @Nullable QuarantinedPack quarantine)
         implements Repository {
     TableRepository(
@@ -81,8 +84,9 @@ record TableRepository(
             Maintenance maintenance,
             NameRegistry names,
             EventFeed events,
-            PoolRenewer renewer) {
-        this(services, state, pushes, trailers, maintenance, names, events, renewer, null);
+            PoolRenewer renewer,
+            StaticPacks staticPacks) {
+        this(services, state, pushes, trailers, maintenance, names, events, renewer, staticPacks, null);
     }
 
     @Override
@@ -190,8 +194,24 @@ record TableRepository(
 
     @Override
     public PackResponse planPack(FetchRequest request) {
+        return planPack(request, new RoaringBitmap());
+    }
+
+    @Override
+    public Optional<StaticPack.Offer> offerStaticPack(FetchRequest request) {
+        return staticPacks
+                .findMatch(state, request)
+                .map(match -> new StaticPack.Offer(match.pack(), () -> planPack(request, match.objects())));
+    }
+
+    @Override
+    public Optional<StaticPack> findStaticPack(String name) {
+        return staticPacks.findPack(state, name);
+    }
+
+    private PackResponse planPack(FetchRequest request, RoaringBitmap omitted) {
         return state.getLoader().callRelocating(loader -> {
-            PackResponse response = new FetchPlanner(services, state, loader, request).planPack(trailers);
+            PackResponse response = new FetchPlanner(services, state, loader, request).planPack(trailers, omitted);
             loader.releaseLargeTipIndex();
             return response;
         });
@@ -280,7 +300,7 @@ record TableRepository(
     public Optional<Repository> openQuarantine(String quarantineId) {
         return QuarantinedPack.read(services, state, quarantineId)
                 .map(pack -> new TableRepository(
-                        services, state, pushes, trailers, maintenance, names, events, renewer, pack));
+                        services, state, pushes, trailers, maintenance, names, events, renewer, staticPacks, pack));
     }
 
     @Override

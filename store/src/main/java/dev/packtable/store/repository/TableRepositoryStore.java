@@ -54,6 +54,7 @@ import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.store.staticpack.StaticPacks;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
@@ -109,6 +110,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final PoolRenewer renewer;
     private final EventFeed events;
     private final DeletionIndex deletionIndex;
+    private final StaticPacks staticPacks;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
         this(tables, options, new SystemRuntime(metrics));
@@ -147,6 +149,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 pool -> createDetacher().resolveIfInterrupted(pool),
                 List.of(names.getHistory()::expireCells, events::expireCells, deletionIndex::expireCells),
                 (member, time) -> createDeleter().tryRunTimer(member, time));
+        staticPacks = new StaticPacks(services, maintenance);
         renewer = new PoolRenewer(
                 services, maintenance, member -> createDetacher().detach(member, ProgressListener.NONE));
         recovery =
@@ -420,7 +423,12 @@ public final class TableRepositoryStore implements RepositoryStore {
             maintenance.getRetention().endRetention(resolved.state().getId());
         }
         try {
-            return runTasks(resolved, tasks, progress);
+            MaintenanceReport report = runTasks(resolved, tasks, progress);
+            if (tasks.contains(MaintenanceTask.COMPACT)) {
+                staticPacks.buildOnRequest(
+                        () -> names.findState(name, resolved.state().getId()));
+            }
+            return report;
         } catch (PushTooLargeException e) {
             throw e.toMaintenanceError();
         }
@@ -498,7 +506,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     private Repository toRepository(RepositoryState state) {
-        return new TableRepository(services, state, pushes, trailers, maintenance, names, events, renewer);
+        return new TableRepository(services, state, pushes, trailers, maintenance, names, events, renewer, staticPacks);
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */

@@ -50,6 +50,10 @@ public enum Threshold {
     UNFILTERED_OFFSET_COUNT(1000),
     /** The same for a thin pack, in which any entry with an offset can be the base of a new delta. */
     UNFILTERED_THIN_OFFSET_COUNT(32_768),
+    /** A smaller clone gets no static pack, whose download costs a request and two processes of the client. */
+    STATIC_PACK_BYTES(256 << 10),
+    /** The static packs of a pool. */
+    STATIC_PACK_COUNT(24),
     /** A response re-encodes objects in batches of up to about this size. */
     REENCODED_BATCH_BYTES(4 << 20),
     /** A response searches up to this many of the latest bases for each new delta. */

@@ -10,7 +10,10 @@ import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.Manifest;
 import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StaticPackCell;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
@@ -58,7 +61,7 @@ class ChunkReuseTest {
                         .counter("packtable.maintenance.compaction.written.bytes")
                         .count())
                 .isLessThan(0.3 * storedBytes);
-        assertThat(sumChunkBytes()).isEqualTo(storedBytes);
+        assertThat(sumChunkBytes()).isEqualTo(storedBytes + sumStaticPackBytes());
         fixture.assertCloneIsExact(UPSTREAM);
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .isEmpty();
@@ -136,6 +139,17 @@ class ChunkReuseTest {
             files.put("file" + random.nextLong(), TestHistory.createRandomBytes(random, fileBytes));
         }
         return fixture.history.createCommit(files, tip);
+    }
+
+    private long sumStaticPackBytes() {
+        StoreServices services = fixture.createServices();
+        PoolId pool = fixture.getMemberId(UPSTREAM).pool();
+        Manifest manifest = services.readPoolOrThrow(pool).loader().getManifest();
+        return StaticPackCell.readAll(services.metadata(), pool).stream()
+                .filter(cell -> cell.isCurrent(manifest))
+                .flatMap(cell -> cell.listKeys(services.chunks()).stream())
+                .mapToLong(key -> fixture.chunks.getValues().get(key).length)
+                .sum();
     }
 
     private long sumChunkBytes() {

@@ -15,6 +15,7 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StaticPackCell;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
@@ -110,7 +111,7 @@ final class PoolChecker {
         return referencedWrites.contains(WriteId.parse(key.column())) || indirectKeys.contains(key);
     }
 
-    /** Returns the chunks that segment headers and the indexes of ref logs name. */
+    /** Returns the chunks that segment headers, current static packs and the indexes of ref logs name. */
     private Set<CellKey> listIndirectKeys(ObjectLoader loader) {
         Set<CellKey> keys = new HashSet<>();
         loader.getManifest()
@@ -119,6 +120,14 @@ final class PoolChecker {
         services.metadata().read(poolId, PoolCell.REF_LOG_ARCHIVE.createQuery()).listAll().stream()
                 .flatMap(cell -> RefLogPages.listAll(loader, PoolCell.REF_LOG_ARCHIVE.decode(cell)).stream())
                 .forEach(page -> keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(page.getRecords()))));
+        StaticPackCell.readAll(services.metadata(), poolId).stream()
+                .filter(cell -> cell.isCurrent(loader.getManifest()))
+                .forEach(cell -> {
+                    List<CellKey> packKeys = cell.listKeys(services.chunks());
+                    checkInvariant(!packKeys.isEmpty(), "the index of a current static pack is absent");
+                    checkChunksExist(packKeys);
+                    keys.addAll(packKeys);
+                });
         return keys;
     }
 

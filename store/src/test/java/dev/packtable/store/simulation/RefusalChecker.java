@@ -70,7 +70,7 @@ record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration graceP
                         .isEmpty());
     }
 
-    private boolean hasOutlastedGracePeriod(Operation operation) {
+    boolean hasOutlastedGracePeriod(Operation operation) {
         return scheduler.getTimeNanos() - operation.getStartNanos() >= gracePeriod.toNanos();
     }
 

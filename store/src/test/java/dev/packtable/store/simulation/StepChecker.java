@@ -110,6 +110,15 @@ final class StepChecker {
                 .anyMatch(write -> write.pool().equals(pool) && !operation.equals(write.writer()));
     }
 
+    /** Returns whether anything but {@code operation} has changed the static packs of {@code pool} since that started. */
+    boolean hasStaticPackWrite(Operation operation, PoolId pool) {
+        return poolWrites.reversed().stream()
+                .takeWhile(write -> write.timeNanos() >= operation.getStartNanos())
+                .filter(write -> write.pool().equals(pool) && !operation.equals(write.writer()))
+                .flatMap(write -> write.keys().stream())
+                .anyMatch(key -> key.startsWith(PoolCell.STATIC_PACK.getKey()));
+    }
+
     /** Returns whether anything else has rewritten the marker in the new pool of {@code detach}. */
     boolean isFenced(Operation detach) {
         List<PoolWrite> markerWrites = poolWrites.stream()

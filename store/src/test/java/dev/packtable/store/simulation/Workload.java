@@ -74,6 +74,7 @@ final class Workload {
         addGenerator(3, this::createRefUpdate);
         addGroupGenerator(4, this::createOverlappingPushes);
         addGenerator(6, this::createFetch);
+        addGroupGenerator(3, () -> createStaticCloneBeside(MaintenanceTask.COMPACT));
         addGenerator(3, this::createBackup);
         addGenerator(3, this::createRead);
         addGenerator(1, this::createListing);
@@ -91,6 +92,7 @@ final class Workload {
     }
 
     private void addGcGenerators() {
+        addGroupGenerator(2, () -> createStaticCloneBeside(MaintenanceTask.GC));
         addGenerator(16, this::createTopicChange);
         addGenerator(2, () -> createMaintenance(MaintenanceTask.GC));
         addGenerator(4, () -> new ForkOperation(context, selectName(this::hasTopic), selectUnusedName()));
@@ -112,6 +114,8 @@ final class Workload {
     }
 
     private void addDetachGenerators() {
+        addGenerator(2, this::createStaticClone);
+        addGroupGenerator(3, () -> createStaticCloneBeside(MaintenanceTask.DETACH));
         addGenerator(6, () -> createMaintenance(MaintenanceTask.DETACH));
         addGenerator(3, this::createRefUpdate);
         addGenerator(3, this::createListing);
@@ -161,6 +165,7 @@ final class Workload {
     }
 
     private void addIsolationGenerators() {
+        addGenerator(2, this::createStaticClone);
         addGenerator(3, this::createMixedPush);
         addGenerator(8, () -> createPush(PushOperation.Kind.INCOMPLETE_PACK, 0.6, pushes::createForeignCommands));
         addGenerator(3, () -> createPush(PushOperation.Kind.NO_PACK, 0.6, pushes::createForeignCommands));
@@ -347,6 +352,17 @@ final class Workload {
 
     private Operation createFetch() {
         return new FetchOperation(context, selectUsedName(), random.nextBoolean(0.1));
+    }
+
+    private Operation createStaticClone() {
+        return new StaticCloneOperation(context, selectUsedName(), selectUsedName());
+    }
+
+    private List<Operation> createStaticCloneBeside(MaintenanceTask task) {
+        RepositoryName name = selectUsedName();
+        return List.of(
+                new StaticCloneOperation(context, name, selectUsedName()),
+                new MaintenanceOperation(context, name, EnumSet.of(task)));
     }
 
     private Operation createBackup() {
