@@ -211,7 +211,7 @@ final class StaticPackHttpTest extends FrontendTestBase {
 
         frontend.callApi("DELETE", APP, "").assertStatus(204);
         frontend.sendGet(null, path).assertStatus(404);
-        frontend.callApi("POST", "/repositories", "{'name':'acme/app'}").assertStatus(201);
+        frontend.createRepository("acme/app");
         pushAll();
 
         frontend.sendGet(null, path).assertStatus(404);
@@ -269,14 +269,7 @@ final class StaticPackHttpTest extends FrontendTestBase {
 
     private String createFetch(String protocols) {
         return encodeLines(
-                "command=fetch",
-                "object-format=" + TestFrontend.FORMAT.getName(),
-                "0001",
-                "ofs-delta",
-                "packfile-uris " + protocols,
-                "want " + tipId,
-                "done",
-                "0000");
+                "command=fetch", "0001", "ofs-delta", "packfile-uris " + protocols, "want " + tipId, "done", "0000");
     }
 
     private String signPath(String path, Duration lifetime) {
