@@ -216,6 +216,7 @@ public final class AdmissionPermit implements AutoCloseable {
 
     /** Returns a stream to {@code output}, whose progress toward {@code expectedBytes} tells how slow the client is. */
     public OutputStream trackProgress(OutputStream output, long expectedBytes) {
+        request.getUsage().expectBytes(expectedBytes);
         CountingOutputStream counter = new CountingOutputStream(output);
         sentFraction = () -> (counter.getByteCount() + 1.0) / expectedBytes;
         return counter;

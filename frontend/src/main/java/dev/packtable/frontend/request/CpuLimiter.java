@@ -13,9 +13,10 @@ import java.util.function.Supplier;
 
 /**
  * Limits the threads that compute for large responses and for browsing, so that they wait here and not in the kernel's run
- * queue, where polls and pushes would wait behind them. Thread-safe. See journal/admission-control.md.
+ * queue, where polls and pushes would wait behind them. Thread-safe. See journal/stream-scheduling.md.
  *
- * <p>Threads take turns in time slices, and those with a small share of the recent CPU time go first. The limit follows their run-queue delay, by additive increase and multiplicative
+ * <p>Threads take turns in time slices, and those with a small share of the recent CPU time go first, and then those with
+ * little work left. The limit follows their run-queue delay, by additive increase and multiplicative
  * decrease, so it also adapts to a CPU quota and to other processes on the same cores.
  */
 public final class CpuLimiter {
@@ -34,6 +35,14 @@ public final class CpuLimiter {
 
     /** A waiter gets a permit beyond the limit if a holder's share of the CPU time exceeds its own by this much. */
     private static final double MIN_SHARE_GAP = 0.3;
+
+    /**
+     * A task whose subject and pool have used all CPU time waits this much longer between its slices for each doubling of its
+     * remaining work. So the shortest task runs first, and a long one still advances.
+     */
+    private static final long SLICE_INTERVAL_NANOS_PER_DOUBLING = TimeUnit.MILLISECONDS.toNanos(500);
+
+    static final long MAX_SLICE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
@@ -85,11 +94,21 @@ public final class CpuLimiter {
     private synchronized void enqueue(Permit permit, boolean isFirst) {
         holders.remove(permit);
         permit.share = permit.usage.getCpuShare();
-        permit.deadlineNanos = nanoClock.getAsLong()
+        long nowNanos = nanoClock.getAsLong();
+        permit.deadlineNanos = nowNanos
                 + (long) (permit.share * MAX_SHARE_DELAY_NANOS)
-                - (isFirst ? MAX_SHARE_DELAY_NANOS / 2 : 0);
+                + (isFirst
+                        ? -MAX_SHARE_DELAY_NANOS / 2
+                        : Math.max(0, computeSliceIntervalNanos(permit) - (nowNanos - permit.sliceStartNanos)));
         waiters.add(permit);
         grantPermits();
+    }
+
+    private static long computeSliceIntervalNanos(Permit permit) {
+        double doublingCount =
+                Math.log1p((double) permit.usage.estimateRemainingCpuNanos() / SLICE_NANOS) / Math.log(2);
+        return (long) (permit.share
+                * Math.min((double) MAX_SLICE_INTERVAL_NANOS, doublingCount * SLICE_INTERVAL_NANOS_PER_DOUBLING));
     }
 
     private synchronized void remove(Permit permit) {
@@ -108,6 +127,7 @@ public final class CpuLimiter {
             Permit permit = waiters.remove();
             holders.add(permit);
             permit.grantNanos = nowNanos;
+            permit.sliceStartNanos = permit.usedSliceNanos == 0 ? nowNanos : permit.sliceStartNanos;
             permit.isGranted = true;
             LockSupport.unpark(permit.thread);
         }
@@ -133,7 +153,7 @@ public final class CpuLimiter {
         }
         if (intervalDelayNanos > TARGET_DELAY_RATIO * intervalRunNanos) {
             // A single thread would leave nearly all of a busy machine to other processes.
-            limit = Math.max(Math.clamp(coreCount / 2, 1, 2), limit * DECREASE_FACTOR);
+            limit = Math.max(Math.min(coreCount, 2), limit * DECREASE_FACTOR);
         } else if (!waiters.isEmpty() || 2 * limit < coreCount) {
             // Holders that read from storage compute for only part of their time.
             limit = Math.min(4.0 * coreCount, limit + INCREASE_STEP);
@@ -149,6 +169,7 @@ public final class CpuLimiter {
         private volatile boolean isGranted;
         private volatile long grantNanos;
         private long usedSliceNanos;
+        private long sliceStartNanos;
         private boolean hasSample;
         private SchedulerTimes sampledTimes = SchedulerTimes.ZERO;
         private long sampleNanos;

@@ -8,6 +8,7 @@ public final class RequestUsage {
     public static final String ANONYMOUS_SUBJECT = "anonymous";
 
     private static final int MAX_NAME_LENGTH = 255;
+    private static final int CPU_NANOS_PER_SENT_BYTE = 2;
 
     /** Receives the usage of requests, in increments while they run. */
     @FunctionalInterface
@@ -22,6 +23,7 @@ public final class RequestUsage {
     private volatile @Nullable String repository;
     private volatile CpuShares.@Nullable Account account;
     private volatile boolean isExempt;
+    private volatile long expectedSentBytes;
     private long reportedCpuNanos;
     private long reportedSentBytes;
 
@@ -49,6 +51,18 @@ public final class RequestUsage {
 
     public void addSentBytes(long byteCount) {
         sentBytes.addAndGet(byteCount);
+    }
+
+    /** Announces that the response has about {@code byteCount} more bytes to send. */
+    public void expectBytes(long byteCount) {
+        expectedSentBytes = sentBytes.get() + byteCount;
+    }
+
+    /** A request that has announced no size is expected to need as much again as it has used. */
+    long estimateRemainingCpuNanos() {
+        return expectedSentBytes == 0
+                ? cpuNanos.get()
+                : Math.max(0, expectedSentBytes - sentBytes.get()) * CPU_NANOS_PER_SENT_BYTE;
     }
 
     /** Returns the recent share of the CPU time of the request's subject and pool, or 0 before it is admitted. */

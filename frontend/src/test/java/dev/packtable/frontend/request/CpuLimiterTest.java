@@ -104,6 +104,80 @@ final class CpuLimiterTest {
         heavyWaiter.interrupt();
     }
 
+    @Test
+    void bothOfTwoCoresStayInUse() {
+        limiter = createLimiter(2);
+        RequestCpu.CpuPermit permit = limiter.createPermit(usage);
+        permit.acquire();
+
+        runIntervals(permit, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
+
+        assertThat(limiter.getLimit()).isEqualTo(2);
+    }
+
+    @Test
+    void shortResponseRunsBeforeLongOne() throws InterruptedException {
+        CpuShares shares = createSharesOfOneSubject();
+        RequestCpu.CpuPermit longPermit = startResponse(shares, 2_000_000_000);
+        RequestCpu.CpuPermit shortPermit = startResponse(shares, 200_000_000);
+
+        assertGrantOrder(shortPermit, longPermit);
+    }
+
+    @Test
+    void longResponseRunsFirstOnceItIsOverdue() throws InterruptedException {
+        CpuShares shares = createSharesOfOneSubject();
+        RequestCpu.CpuPermit longPermit = startResponse(shares, 2_000_000_000);
+        nowNanos.addAndGet(CpuLimiter.MAX_SLICE_INTERVAL_NANOS);
+        RequestCpu.CpuPermit shortPermit = startResponse(shares, 200_000_000);
+
+        assertGrantOrder(longPermit, shortPermit);
+    }
+
+    @Test
+    void firstSliceOfLongResponseRunsBeforeShortOne() throws InterruptedException {
+        CpuShares shares = createSharesOfOneSubject();
+        RequestCpu.CpuPermit shortPermit = startResponse(shares, 20_000_000);
+        usage.expectBytes(2_000_000_000);
+
+        assertGrantOrder(limiter.createPermit(usage), shortPermit);
+    }
+
+    private CpuShares createSharesOfOneSubject() {
+        CpuShares shares = new CpuShares();
+        usage.setAccount(shares.getAccount("subject", 1));
+        usage.addCpuNanos(1_000_000_000);
+        shares.decayCounters();
+        return shares;
+    }
+
+    /** Asserts that {@code first} gets the only free permit, although {@code second} has queued before it. */
+    private void assertGrantOrder(RequestCpu.CpuPermit first, RequestCpu.CpuPermit second) throws InterruptedException {
+        RequestCpu.CpuPermit holder = limiter.createPermit(usage);
+        holder.acquire();
+        limiter.createPermit(usage).acquire();
+        Thread secondWaiter = startWaiter(second::acquire);
+        Thread firstWaiter = startWaiter(first::acquire);
+
+        holder.release();
+
+        firstWaiter.join();
+        assertThat(limiter.getWaitingCount()).isOne();
+        secondWaiter.interrupt();
+    }
+
+    /** Returns the released permit of a response that has used its first slice. */
+    private RequestCpu.CpuPermit startResponse(CpuShares shares, long remainingBytes) {
+        RequestUsage response = new RequestUsage();
+        response.setAccount(shares.getAccount("subject", 1));
+        response.expectBytes(remainingBytes);
+        RequestCpu.CpuPermit permit = limiter.createPermit(response);
+        permit.acquire();
+        nowNanos.addAndGet(CpuLimiter.SLICE_NANOS);
+        permit.release();
+        return permit;
+    }
+
     private CpuLimiter createLimiter(int coreCount) {
         return new CpuLimiter(coreCount, nowNanos::get, () -> new SchedulerTimes(nowNanos.get(), delayNanos.get()));
     }
@@ -111,11 +185,16 @@ final class CpuLimiterTest {
     /** Returns a thread that is waiting for a permit, and ends once it has had one. */
     private Thread startWaiter() {
         RequestCpu.CpuPermit permit = limiter.createPermit(usage);
-        Thread thread = Thread.ofPlatform().daemon().start(() -> {
+        return startWaiter(() -> {
             permit.acquire();
             permit.release();
         });
-        while (limiter.getWaitingCount() == 0) {
+    }
+
+    private Thread startWaiter(Runnable body) {
+        int waitingCount = limiter.getWaitingCount();
+        Thread thread = Thread.ofPlatform().daemon().start(body);
+        while (limiter.getWaitingCount() == waitingCount) {
             assertThat(thread.isAlive()).isTrue();
         }
         return thread;

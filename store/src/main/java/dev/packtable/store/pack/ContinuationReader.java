@@ -151,7 +151,8 @@ final class ContinuationReader {
     private void bufferWindow() {
         CompletableFuture<List<ChunkLease>> running = nextWindow;
         nextWindow = null;
-        bufferChunks(running == null ? prepareWindowRead(readChunkCount).get() : Tasks.getResult(runtime, running));
+        bufferChunks(
+                running == null ? prepareWindowRead(readChunkCount).get() : ReadStrategy.awaitRead(runtime, running));
     }
 
     private void bufferChunks(List<ChunkLease> window) {

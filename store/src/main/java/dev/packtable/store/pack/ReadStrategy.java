@@ -1,5 +1,6 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.chunk.CachePriority;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkLease;
@@ -7,10 +8,12 @@ import dev.packtable.store.chunk.ChunkSequence;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * How a pack's chunks are batched and cached, which depends on its size. See journal/streamed-packs.md.
@@ -57,6 +60,13 @@ record ReadStrategy(
                                 maxSmallBatchBytes,
                                 ChunkSequence.MAX_RUN_CHUNK_COUNT * chunkBytes)
                         : maxSmallBatchBytes);
+    }
+
+    /** Returns the result of a prefetch. Other responses compute while this one waits for storage. */
+    static <T> T awaitRead(StoreRuntime runtime, CompletableFuture<T> read) {
+        return read.isDone()
+                ? Tasks.getResult(runtime, read)
+                : RequestCpu.callWithoutCpuPermit(() -> Tasks.getResult(runtime, read));
     }
 
     /** Returns how far a response reads ahead. */

@@ -1,5 +1,6 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkLease;
 import dev.packtable.store.pool.StoreServices;
@@ -96,7 +97,7 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
         // Waking a thread costs more than slicing a cached chunk.
         if (!isNext && !isCached) {
             var result = Tasks.start(getRuntime(), () -> loadChunks(batch, output));
-            return () -> Tasks.getResult(getRuntime(), result).iterator();
+            return () -> ReadStrategy.awaitRead(getRuntime(), result).iterator();
         }
         if (isCached && getStrategy().isStreamed(batch)) {
             // One at a time, every chunk passes through the same array, which stays in the CPU's cache.
@@ -104,7 +105,10 @@ record SectionWriter(StoreServices services, PackPlan plan, PackPrefix.Listener 
                     .map(selection -> loadChunks(List.of(selection), output).getFirst())
                     .iterator();
         }
-        return () -> loadChunks(batch, output).iterator();
+        return isCached
+                ? () -> loadChunks(batch, output).iterator()
+                : () -> RequestCpu.callWithoutCpuPermit(() -> loadChunks(batch, output))
+                        .iterator();
     }
 
     private void prepareCache() {
