@@ -108,7 +108,9 @@ public record FrontendSettings(
                 "-XX:MaxRAM=" + MemoryLayout.forLimit(limitBytes).heapBytes(),
                 "-XX:InitialRAMPercentage=100",
                 "-XX:MinRAMPercentage=100",
-                "-XX:MaxRAMPercentage=100");
+                "-XX:MaxRAMPercentage=100",
+                // G1 would shrink the heap after its first marking, and then mark all the time instead of growing it.
+                "-XX:MaxHeapFreeRatio=100");
     }
 
     /** Returns the layout of this process, whose heap an operator may have sized. */
