@@ -72,6 +72,13 @@ final class PackHasher extends OutputStream {
         output.write(bytes, offset, length);
     }
 
+    /** Hashes nothing up to {@code checkpoint}, unless the pack has passed it or a replay would come too late. */
+    void expectCheckpoint(TrailerRecord checkpoint) {
+        if (checkpoint.getSizeBytes() >= position && runtime.getMonotonicNanos() - deadlineNanos < 0) {
+            expectedCheckpoint = checkpoint;
+        }
+    }
+
     /** Reports that the bytes so far are the prefix with {@code fingerprint}. */
     void endPrefix(ByteString fingerprint) throws IOException {
         TrailerRecord expected = expectedCheckpoint;

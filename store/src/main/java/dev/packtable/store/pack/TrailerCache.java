@@ -2,6 +2,7 @@ package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.ObjectFormat;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.proto.TrailerRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -18,6 +19,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,9 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
     private static final int PARTITION_COUNT = 16;
     private static final int SLOTS_PER_PARTITION = 16_384;
     private static final int REPLAY_TIMEOUTS_PER_GRACE_PERIOD = 4;
-    private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
+
+    /** After this time the pack starts, and is hashed until the shared checkpoint arrives. */
+    private static final Duration MAX_SHARED_READ_WAIT = Duration.ofMillis(50);
 
     /** A pack without its trailer. It can be written more than once. */
     interface Content {
@@ -46,21 +52,24 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
                 && metadata.isEnabled(ClusterVersion.V4);
         List<Key> keys =
                 prefixes.stream().map(prefix -> new Key(prefix.fingerprint())).toList();
+        int cachedIndex = findLastCachedIndex(keys);
+        List<Key> laterKeys = keys.subList(cachedIndex + 1, keys.size());
+        var sharedRead = isShared && !laterKeys.isEmpty()
+                ? Tasks.startIo(runtime, () -> readShared(keys.getFirst().getPartition(), laterKeys))
+                : null;
+        if (sharedRead != null) {
+            RequestCpu.callWithoutCpuPermit(() -> Tasks.awaitCompletion(runtime, sharedRead, MAX_SHARED_READ_WAIT));
+        }
         PackHasher hasher = new PackHasher(
                 runtime,
                 format,
                 output,
                 content,
-                findLastCheckpoint(keys, isShared),
+                cachedIndex < 0 ? null : cache.getIfPresent(keys.get(cachedIndex)),
                 gracePeriod.dividedBy(REPLAY_TIMEOUTS_PER_GRACE_PERIOD));
-        Map<Integer, ByteString> fingerprints = new HashMap<>();
-        prefixes.forEach(prefix -> fingerprints.put(prefix.chunkCount(), prefix.fingerprint()));
-        content.writeTo(hasher, chunkCount -> {
-            ByteString fingerprint = fingerprints.get(chunkCount);
-            if (fingerprint != null) {
-                hasher.endPrefix(fingerprint);
-            }
-        });
+        PrefixListener listener = new PrefixListener(hasher, prefixes, sharedRead);
+        listener.pollSharedRead();
+        content.writeTo(hasher, listener);
         byte[] trailer = hasher.computeTrailer();
 
         List<TrailerRecord> checkpoints = hasher.listNewCheckpoints();
@@ -72,39 +81,30 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
         return trailer;
     }
 
-    private @Nullable TrailerRecord findLastCheckpoint(List<Key> keys, boolean isShared) {
-        int localIndex = keys.size() - 1;
-        while (localIndex >= 0 && !cache.contains(keys.get(localIndex))) {
-            localIndex--;
+    /** Returns the index of the last of {@code keys} that this process has cached, or -1. */
+    private int findLastCachedIndex(List<Key> keys) {
+        int index = keys.size() - 1;
+        while (index >= 0 && !cache.contains(keys.get(index))) {
+            index--;
         }
-        List<Key> laterKeys = keys.subList(localIndex + 1, keys.size());
-        TrailerRecord shared =
-                isShared && !laterKeys.isEmpty() ? readShared(keys.getFirst().getPartition(), laterKeys) : null;
-        if (shared != null) {
-            cache.put(new Key(shared.getFingerprint()), shared);
-            return shared;
-        }
-        return localIndex < 0 ? null : cache.getIfPresent(keys.get(localIndex));
+        return index;
     }
 
-    /** Returns the checkpoint of the last key that has one. A failed or slow read is a miss, so a running clone needs no quorum. */
-    private @Nullable TrailerRecord readShared(ByteString partition, List<Key> keys) {
-        List<RangeQuery> queries =
-                keys.stream().map(key -> RangeQuery.ofKey(key.getSlot())).toList();
-        var read = Tasks.startIo(runtime, () -> metadata.read(partition, queries));
-        if (!Tasks.awaitCompletion(runtime, read, SHARED_READ_TIMEOUT) || read.isCompletedExceptionally()) {
-            return null;
-        }
+    /** Returns the checkpoint of the last key that has one, and caches it. */
+    private Optional<TrailerRecord> readShared(ByteString partition, List<Key> keys) {
+        var result = metadata.read(
+                partition,
+                keys.stream().map(key -> RangeQuery.ofKey(key.getSlot())).toList());
         for (int i = keys.size() - 1; i >= 0; i--) {
-            TrailerRecord checkpoint = read.resultNow()
-                    .findFirst(i)
+            TrailerRecord checkpoint = result.findFirst(i)
                     .map(cell -> Codecs.parseRecord(TrailerRecord.parser(), cell.value()))
                     .orElse(TrailerRecord.getDefaultInstance());
             if (checkpoint.getFingerprint().equals(keys.get(i).fingerprint())) {
-                return checkpoint;
+                cache.put(keys.get(i), checkpoint);
+                return Optional.of(checkpoint);
             }
         }
-        return null;
+        return Optional.empty();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // a lost write only causes a later miss
@@ -122,6 +122,39 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
         metrics.counter("packtable.trailer.bytes", "result", "miss").increment((double) hasher.getHashedBytes());
         metrics.counter("packtable.trailer.lookups", "result", hasher.getSkippedBytes() > 0 ? "hit" : "miss")
                 .increment();
+    }
+
+    /** Passes the ends of a pack's prefixes to its hasher, and the shared checkpoint once that has been read. */
+    private static final class PrefixListener implements PackPrefix.Listener {
+        private final PackHasher hasher;
+        private final Map<Integer, ByteString> fingerprints = new HashMap<>();
+        private @Nullable CompletableFuture<Optional<TrailerRecord>> sharedRead;
+
+        PrefixListener(
+                PackHasher hasher,
+                List<PackPrefix> prefixes,
+                @Nullable CompletableFuture<Optional<TrailerRecord>> sharedRead) {
+            this.hasher = hasher;
+            this.sharedRead = sharedRead;
+            prefixes.forEach(prefix -> fingerprints.put(prefix.chunkCount(), prefix.fingerprint()));
+        }
+
+        @Override
+        public void handlePrefixEnd(int chunkCount) throws IOException {
+            pollSharedRead();
+            ByteString fingerprint = fingerprints.get(chunkCount);
+            if (fingerprint != null) {
+                hasher.endPrefix(fingerprint);
+            }
+        }
+
+        /** A failed read is a miss, so a running clone needs no quorum. */
+        void pollSharedRead() {
+            if (sharedRead != null && sharedRead.state() == Future.State.SUCCESS) {
+                sharedRead.resultNow().ifPresent(hasher::expectCheckpoint);
+                sharedRead = null;
+            }
+        }
     }
 
     private record Key(ByteString fingerprint) implements SharedCache.Key<TrailerRecord> {

@@ -12,10 +12,13 @@ import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PackHasherTest {
     private static final int CHUNK_BYTES = 1000;
@@ -58,6 +61,30 @@ class PackHasherTest {
                 .isEqualTo(writeContent(null, LONG_TIMEOUT).listNewCheckpoints().get(6));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 7000", "7, 7000", "8, 0"})
+    void lateCheckpointIsUsedUnlessPassed(int arrivalChunkCount, int expectedSkippedBytes) throws IOException {
+        TrailerRecord checkpoint =
+                writeContent(null, LONG_TIMEOUT).listNewCheckpoints().get(6);
+
+        PackHasher hasher = writeContent(null, LONG_TIMEOUT, Map.of(arrivalChunkCount, checkpoint));
+
+        assertThat(hasher.computeTrailer()).isEqualTo(computeSha1());
+        assertThat(hasher.getSkippedBytes()).isEqualTo(expectedSkippedBytes);
+    }
+
+    @Test
+    void lateCheckpointOfOtherBytesIsNotUsed() throws IOException {
+        TrailerRecord checkpoint =
+                writeContent(null, LONG_TIMEOUT).listNewCheckpoints().get(6);
+        content[0]++;
+
+        PackHasher hasher = writeContent(null, LONG_TIMEOUT, Map.of(3, checkpoint));
+
+        assertThat(hasher.computeTrailer()).isEqualTo(computeSha1());
+        assertThat(hasher.getSkippedBytes()).isZero();
+    }
+
     @Test
     void responseThatTimedOutNeedsNoReplayAtItsEnd() throws IOException {
         PackHasher hasher = writeContent(UNREACHED_CHECKPOINT, Duration.ZERO);
@@ -87,6 +114,12 @@ class PackHasherTest {
     }
 
     private PackHasher writeContent(@Nullable TrailerRecord expected, Duration replayTimeout) throws IOException {
+        return writeContent(expected, replayTimeout, Map.of());
+    }
+
+    private PackHasher writeContent(
+            @Nullable TrailerRecord expected, Duration replayTimeout, Map<Integer, TrailerRecord> arrivalsByChunkCount)
+            throws IOException {
         TrailerCache.Content pack = (output, listener) -> {
             for (int index = 0; index < content.length / CHUNK_BYTES; index++) {
                 output.write(content, index * CHUNK_BYTES, CHUNK_BYTES);
@@ -100,7 +133,12 @@ class PackHasherTest {
                 pack,
                 expected,
                 replayTimeout);
-        pack.writeTo(hasher, chunkCount -> hasher.endPrefix(Codecs.encodeLongs(chunkCount)));
+        pack.writeTo(hasher, chunkCount -> {
+            if (arrivalsByChunkCount.containsKey(chunkCount)) {
+                hasher.expectCheckpoint(arrivalsByChunkCount.get(chunkCount));
+            }
+            hasher.endPrefix(Codecs.encodeLongs(chunkCount));
+        });
         return hasher;
     }
 }
