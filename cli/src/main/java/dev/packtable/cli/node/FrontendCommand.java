@@ -8,7 +8,6 @@ import dev.packtable.cluster.TableClient;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendServer;
 import dev.packtable.frontend.FrontendServices;
-import dev.packtable.frontend.request.KernelSlices;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.OffHeapChunkCache;
@@ -59,8 +58,6 @@ public final class FrontendCommand implements Callable<Integer> {
         StoreOptions storeOptions = settings.toStoreOptions();
         Files.createDirectories(storeOptions.scratchDirectory());
 
-        // The event loops and the carriers of requests inherit this.
-        KernelSlices.useShortSlices();
         PrometheusMeterRegistry registry = NodeProcess.createRegistry();
         TableClient client = TableClient.connect(settings.toClientConfig(), registry);
         Tables tables = ClusterTables.getTables(client).withRoundTripCounting();

@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,8 @@ final class RequestExecutor implements RequestThreads {
     private static final ThreadLocal<CpuMeter> CARRIER_METER = ThreadLocal.withInitial(CpuMeter::new);
 
     /** The admission slots and queues of their requests bound the number of these threads. */
-    private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(createWorkerFactory());
+    private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("request-worker-", 0).factory());
 
     private record PlatformTask(CpuMeter meter, RequestUsage usage) {}
 
@@ -43,15 +43,6 @@ final class RequestExecutor implements RequestThreads {
     RequestExecutor(ActiveRequest request, RequestUsage usage) {
         this.request = request;
         this.usage = usage;
-    }
-
-    private static ThreadFactory createWorkerFactory() {
-        ThreadFactory threads =
-                Thread.ofPlatform().daemon().name("request-worker-", 0).factory();
-        return body -> threads.newThread(() -> {
-            KernelSlices.useDefaultSlices();
-            body.run();
-        });
     }
 
     /** Charges the CPU time so far of all running platform tasks, which can last minutes. */
