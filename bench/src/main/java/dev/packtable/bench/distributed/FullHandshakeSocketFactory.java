@@ -1,5 +1,6 @@
 package dev.packtable.bench.distributed;
 
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -24,6 +25,9 @@ final class FullHandshakeSocketFactory extends SocketFactory {
                 .trustManager(certificateFile.toFile())
                 .endpointIdentificationAlgorithm(null)
                 .option(OpenSslContextOption.USE_TASKS, false)
+                .option(
+                        OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                        OpenSslCertificateCompressionConfig.newBuilder().build())
                 .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
                 .build();
     }
