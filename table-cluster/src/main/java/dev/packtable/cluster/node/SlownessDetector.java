@@ -37,6 +37,10 @@ import org.slf4j.LoggerFactory;
 final class SlownessDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
     private static final int MIN_PEER_COUNT = 4;
+
+    /** Without a suspicion, the rounds take the peers in turn, and reach each within this many. */
+    private static final int MAX_ROUNDS_PER_PEER = 4;
+
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(700);
     private static final Duration SUSPICIOUS_ROUND_INTERVAL = Duration.ofMillis(100);
 
@@ -76,7 +80,8 @@ final class SlownessDetector {
     /** The last reply of each probed peer that is reachable. */
     private final Map<String, Pong> pongs = new HashMap<>();
 
-    private Set<String> peerIds = Set.of();
+    private List<String> peerIds = List.of();
+    private int nextPeerIndex;
     private long peerIdsEpoch = -1;
     private Slowness slowness = Slowness.NOT_SLOW;
     private Scheduler.Timer roundTimer = Scheduler.Timer.NONE;
@@ -168,7 +173,7 @@ final class SlownessDetector {
                 || measureDelayNanos(start) > roundTripLimitNanos
                 || syncs.getPendingNanos() > syncLimitNanos;
         scheduleRound(isSuspicious ? SUSPICIOUS_ROUND_INTERVAL : ROUND_INTERVAL);
-        probePeers(start, slowRoundTripCount > 1 && slowness == Slowness.NOT_SLOW);
+        probePeers(start, isSuspicious, slowRoundTripCount > 1 && slowness == Slowness.NOT_SLOW);
         if (slowRoundCount >= (hasSlowResponse ? MIN_SLOW_RESPONSE_ROUND_COUNT : MIN_SLOW_DISK_ROUND_COUNT)) {
             recordEvidence(
                     hasSlowResponse ? Slowness.SLOW_RESPONSE : Slowness.SLOW_DISK,
@@ -223,11 +228,11 @@ final class SlownessDetector {
         lastEvidenceNanos = scheduler.getNanoTime();
     }
 
-    private void probePeers(RoundStart start, boolean requestsSample) {
+    private void probePeers(RoundStart start, boolean isSuspicious, boolean requestsSample) {
         TabletMap map = mapSupplier.get();
         if (map.getEpoch() != peerIdsEpoch) {
             peerIdsEpoch = map.getEpoch();
-            peerIds = selectPeerIds(map);
+            peerIds = List.copyOf(selectPeerIds(map));
             pongs.keySet().retainAll(peerIds);
         }
         boolean hasOtherZone = peerIds.stream().anyMatch(this::isInOtherZone);
@@ -236,7 +241,11 @@ final class SlownessDetector {
                 .setPing(Ping.newBuilder().setMapEpoch(Long.MAX_VALUE).setRequestsLatencySample(requestsSample))
                 .build();
         AtomicBoolean isSampled = new AtomicBoolean();
-        for (String peerId : peerIds) {
+        // Two peers at least, so that the first reply excludes a slow one.
+        int peerCount = isSuspicious ? peerIds.size() : Math.max(2, Math.ceilDiv(peerIds.size(), MAX_ROUNDS_PER_PEER));
+        for (int count = 0; count < Math.min(peerCount, peerIds.size()); count++) {
+            nextPeerIndex = (nextPeerIndex + 1) % peerIds.size();
+            String peerId = peerIds.get(nextPeerIndex);
             scheduler.onSuccess(peers.call(peerId, probe, PeerMonitor.PING_TIMEOUT), reply -> {
                 if (!reply.isOk() || !peerIds.contains(peerId)) {
                     pongs.remove(peerId);
