@@ -21,8 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 /**
  * Measures one metadata partition under many clients that read and write it as front ends do a busy repository. It starts 3 storage
  * nodes as processes with mutual TLS, on Linux. Arguments: a directory that does not exist yet, the nodes' 3 CPU lists separated by
- * slashes, and phases as {@code SECONDS:PUSHES_PER_SECOND:POLLS_PER_SECOND}. Properties: {@code clients}, {@code port}, and {@code
+ * slashes, and phases as {@code SECONDS:PUSHES_PER_SECOND:POLLS_PER_SECOND}. It prints latencies as p50/p99. Properties: {@code clients}, {@code port}, and {@code
  * nodeOptions} for the nodes' JVMs.
  */
 public final class BusyPartitionBenchmark {
@@ -56,6 +56,9 @@ public final class BusyPartitionBenchmark {
     private final List<Client> clients = new ArrayList<>();
     private final AtomicLong acknowledgedVersion = new AtomicLong();
     private final AtomicInteger staleReadCount = new AtomicInteger();
+
+    private final Results pushResults = new Results();
+    private final Results pollResults = new Results();
 
     private BusyPartitionBenchmark() {}
 
@@ -206,22 +209,23 @@ public final class BusyPartitionBenchmark {
         int seconds = Integer.parseInt(fields[0]);
         double callsBefore = meters.counter("packtable.storage.requests").count();
         List<Duration> cpuBefore = listCpuTimes();
-        Arrivals pushes = new Arrivals(seconds, Integer.parseInt(fields[1]), this::push);
-        Arrivals polls = new Arrivals(seconds, Integer.parseInt(fields[2]), this::poll);
-        Thread pushThread = Thread.ofPlatform().start(pushes::run);
-        polls.run();
+        long startNanos = System.nanoTime();
+        Thread pushThread = Thread.ofPlatform()
+                .start(() -> runArrivals(seconds, Integer.parseInt(fields[1]), this::push, pushResults));
+        runArrivals(seconds, Integer.parseInt(fields[2]), this::poll, pollResults);
         pushThread.join();
+        double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         List<Duration> cpuAfter = listCpuTimes();
         System.out.printf(
                 "%s: pushes %s; polls %s; %.0f calls/s; %d stale; CPU %% of each node %s%n",
                 phase,
-                pushes.describeResults(),
-                polls.describeResults(),
-                (meters.counter("packtable.storage.requests").count() - callsBefore) / seconds,
+                pushResults.takeSummary(elapsedSeconds),
+                pollResults.takeSummary(elapsedSeconds),
+                (meters.counter("packtable.storage.requests").count() - callsBefore) / elapsedSeconds,
                 staleReadCount.get(),
                 IntStream.range(0, nodes.size())
-                        .mapToObj(index ->
-                                cpuAfter.get(index).minus(cpuBefore.get(index)).toMillis() / 10 / seconds)
+                        .mapToObj(index -> Math.round(
+                                cpuAfter.get(index).minus(cpuBefore.get(index)).toMillis() / 10.0 / elapsedSeconds))
                         .toList());
     }
 
@@ -232,53 +236,43 @@ public final class BusyPartitionBenchmark {
     }
 
     /** Starts requests at a fixed rate on random clients, and drops those that find no free slot. */
-    private final class Arrivals {
-        private final int seconds;
-        private final int ratePerSecond;
-        private final Consumer<Client> request;
-        private final Queue<Long> latencyNanos = new ConcurrentLinkedQueue<>();
-        private final AtomicInteger failureCount = new AtomicInteger();
-
-        Arrivals(int seconds, int ratePerSecond, Consumer<Client> request) {
-            this.seconds = seconds;
-            this.ratePerSecond = ratePerSecond;
-            this.request = request;
-        }
-
-        void run() {
-            long startNanos = System.nanoTime();
-            for (long index = 0; index < (long) seconds * ratePerSecond; index++) {
-                long dueNanos = startNanos + index * 1_000_000_000L / ratePerSecond;
-                LockSupport.parkNanos(dueNanos - System.nanoTime());
-                Client client = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
-                if (client.slots().tryAcquire()) {
-                    Thread.startVirtualThread(() -> runRequest(client, dueNanos));
-                }
-            }
-            LockSupport.parkNanos(startNanos + seconds * 1_000_000_000L - System.nanoTime());
-        }
-
-        private void runRequest(Client client, long dueNanos) {
-            try {
-                request.accept(client);
-                latencyNanos.add(System.nanoTime() - dueNanos);
-            } catch (UnavailableException | UnknownOutcomeException _) {
-                failureCount.incrementAndGet();
-            } finally {
-                client.slots().release();
+    private void runArrivals(int seconds, int ratePerSecond, Consumer<Client> request, Results results) {
+        long startNanos = System.nanoTime();
+        for (long index = 0; index < (long) seconds * ratePerSecond; index++) {
+            long dueNanos = startNanos + index * 1_000_000_000L / ratePerSecond;
+            LockSupport.parkNanos(dueNanos - System.nanoTime());
+            Client client = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+            if (client.slots().tryAcquire()) {
+                Thread.startVirtualThread(() -> {
+                    try {
+                        request.accept(client);
+                        results.latencyNanos.add(System.nanoTime() - dueNanos);
+                    } catch (UnavailableException | UnknownOutcomeException _) {
+                        results.failureCount.incrementAndGet();
+                    } finally {
+                        client.slots().release();
+                    }
+                });
             }
         }
+        LockSupport.parkNanos(startNanos + seconds * 1_000_000_000L - System.nanoTime());
+    }
 
-        String describeResults() {
-            List<Long> sorted = List.copyOf(latencyNanos).stream().sorted().toList();
-            return sorted.isEmpty()
-                    ? "0/s"
-                    : "%d/s, p50 %.1f ms, p99 %.1f ms, %d failed"
-                            .formatted(
-                                    sorted.size() / seconds,
-                                    sorted.get(sorted.size() / 2) / 1e6,
-                                    sorted.get((int) (sorted.size() * 0.99)) / 1e6,
-                                    failureCount.get());
+    /** The requests that have ended in the current phase, whenever they began. */
+    private static final class Results {
+        final BlockingQueue<Long> latencyNanos = new LinkedBlockingQueue<>();
+        final AtomicInteger failureCount = new AtomicInteger();
+
+        String takeSummary(double seconds) {
+            List<Long> sorted = new ArrayList<>();
+            latencyNanos.drainTo(sorted);
+            sorted.sort(null);
+            return "%.0f/s, %.1f/%.1f ms, %d failed"
+                    .formatted(
+                            sorted.size() / seconds,
+                            sorted.isEmpty() ? 0 : sorted.get(sorted.size() / 2) / 1e6,
+                            sorted.isEmpty() ? 0 : sorted.get((int) (sorted.size() * 0.99)) / 1e6,
+                            failureCount.getAndSet(0));
         }
     }
 }

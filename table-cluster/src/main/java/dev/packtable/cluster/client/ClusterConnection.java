@@ -58,6 +58,9 @@ public final class ClusterConnection implements NodeCaller {
     /** By group ID, the node that last answered as leader. */
     final Map<Long, String> leaderIds = new ConcurrentHashMap<>();
 
+    /** By group ID, when a response last proved that leader. */
+    private final Map<Long, Long> leaderProofNanos = new ConcurrentHashMap<>();
+
     final HedgeDelays hedgeDelays = new HedgeDelays(Duration.ofMillis(10));
 
     /** A bulk read takes milliseconds of the network, and its caller has read ahead. */
@@ -120,7 +123,13 @@ public final class ClusterConnection implements NodeCaller {
     /** Notes the leader that a successful {@code response} of {@code nodeId} names, or else that node itself. */
     void recordLeader(long groupId, String nodeId, Response response) {
         leaderIds.put(groupId, response.getLeaderId().isEmpty() ? nodeId : response.getLeaderId());
+        leaderProofNanos.put(groupId, nanoClock.getAsLong());
         health.recordReply(nodeId);
+    }
+
+    boolean hasProvedLeaderWithin(long groupId, Duration duration) {
+        Long proofNanos = leaderProofNanos.get(groupId);
+        return proofNanos != null && nanoClock.getAsLong() - proofNanos < duration.toNanos();
     }
 
     long createId() {

@@ -113,7 +113,12 @@ final class LeaderCall {
             scheduleRequest(deadline.getRetryDelay(), presumedLeaderId);
             return;
         }
-        selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> callNode(nodeId, shouldForward(nodeId)));
+        selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> {
+            boolean mayForward = shouldForward(nodeId);
+            if (mayForward || !isLeaderOnlyBusy()) {
+                callNode(nodeId, mayForward);
+            }
+        });
         Duration hedgeDelay = Collections.max(List.of(hedgeDelays.getDelay(1), deadline.getRetryDelay()));
         scheduleRequest(Collections.min(List.of(hedgeDelay, MAX_HEDGE_DELAY)), null);
     }
@@ -127,6 +132,13 @@ final class LeaderCall {
         return deadline.createFailure(cluster.getMap().getTablet(request.getTabletId()), reasons);
     }
 
+    /** Returns whether the leader has the request and answers others, so that a follower could only name it again. */
+    private boolean isLeaderOnlyBusy() {
+        return outstandingIds.contains(leaderId)
+                && leaderId.equals(sharedLeaderId)
+                && cluster.hasProvedLeaderWithin(request.getTabletId(), hedgeDelays.getDelay(1));
+    }
+
     /** The first copy for a leader that answers no ping needs no budget. */
     private boolean shouldForward(String nodeId) {
         boolean hasPendingCopy = !forwardingIds.isEmpty() || outstandingIds.contains(leaderId);
@@ -135,7 +147,12 @@ final class LeaderCall {
                 && request.hasMetadataWrite()
                 && cluster.getMap().isEnabled(ClusterVersion.V4)
                 && ((forwardingIds.isEmpty() && !isAnswering(leaderId))
-                        || (hasPendingCopy && cluster.forwardingBudget.tryAcquire()));
+                        || (hasPendingCopy && isLate() && cluster.forwardingBudget.tryAcquire()));
+    }
+
+    /** Unlike the timer's delay, this one has no upper limit, so an overloaded leader gets few second copies. */
+    private boolean isLate() {
+        return deadline.getScheduler().hasElapsed(startNanos, hedgeDelays.getDelay(1));
     }
 
     /** A follower that waits for its former leader is not outstanding, since it may be elected meanwhile. */

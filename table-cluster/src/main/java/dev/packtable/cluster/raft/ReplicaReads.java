@@ -22,7 +22,7 @@ final class ReplicaReads {
     private static final int MAX_PENDING_READS = 16_384;
 
     /** A committed entry waits behind at most this many reads. */
-    private static final int MAX_RUNNING_READS = 64;
+    private static final int MAX_RUNNING_READS = 16;
 
     /** A read that has waited longer is refused, so that no work is spent on callers that may have given up. */
     private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);

@@ -7,9 +7,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -26,8 +28,16 @@ import org.slf4j.LoggerFactory;
 public final class EventLoops implements Scheduler, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
 
-    private final EventLoopGroup controlGroup = createGroup("table-control", 1);
-    private final EventLoop controlLoop = controlGroup.next();
+    /** With Netty's default of 1 s, a stream of responses to encode would keep Raft's messages in their sockets that long. */
+    private static final int MAX_MILLIS_BETWEEN_POLLS = 2;
+
+    private final EventLoop controlLoop = new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory("table-control", true),
+            NioIoHandler.newFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            MAX_MILLIS_BETWEEN_POLLS);
     private final EventLoopGroup contentGroup;
     private final EventLoopGroup bulkGroup;
 
@@ -108,7 +118,7 @@ public final class EventLoops implements Scheduler, AutoCloseable {
     /** Closes every connection and listening socket, and waits for the threads to end. */
     @Override
     public void close() {
-        for (EventLoopGroup group : List.of(controlGroup, contentGroup, bulkGroup)) {
+        for (EventLoopGroup group : List.of(controlLoop, contentGroup, bulkGroup)) {
             var _ = group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
         }
     }

@@ -58,7 +58,7 @@ class MetadataOverloadTest {
         double startCount = calls.count();
         List<CompletableFuture<WriteResult>> writes = runOperations(200, client -> client.startPut("new"));
         assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
-        assertThat(calls.count() - startCount).isLessThan(4.0 * writes.size());
+        assertThat(calls.count() - startCount).isLessThan(2.5 * writes.size());
     }
 
     @Test
