@@ -28,6 +28,7 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.QueueCells;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.Threshold;
@@ -46,6 +47,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,11 +66,16 @@ class RetentionTest {
 
     private final class ClockedTable extends InMemoryMetadataTable {
         int clusterVersion = 4;
-        int readCount;
+        final AtomicInteger readCount = new AtomicInteger();
+        Consumer<KeyRange> scanListener = _ -> {};
 
         @Override
-        public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
-            readCount++;
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized") // the listener reads on other threads
+        public ReadResult read(ByteString partition, List<RangeQuery> queries) {
+            readCount.incrementAndGet();
+            if (queries.size() == 1) {
+                scanListener.accept(queries.getFirst().range());
+            }
             return super.read(partition, queries);
         }
 
@@ -228,6 +236,32 @@ class RetentionTest {
     }
 
     @Test
+    void restoreSurvivesAGcWhoseScansAllMissIt() throws IOException {
+        push(FORK, TOPIC, history.createCommit(Map.of("b", "kept"), base));
+        String id = store.open(FORK).getId();
+        dropCommit(UPSTREAM, "lost");
+        AtomicInteger restoreCount = new AtomicInteger();
+        table.scanListener = range -> {
+            if (range.equals(PoolCell.REPOSITORY.getRange())
+                    && listDeletedNames().isEmpty()
+                    && restoreCount.get() < 2) {
+                store.delete(FORK);
+            } else if (range.equals(PoolCell.DELETED_REPOSITORY.getRange())
+                    && !listDeletedNames().isEmpty()) {
+                restoreRepository(id);
+                restoreCount.incrementAndGet();
+            }
+        };
+
+        store.runMaintenance(
+                UPSTREAM, _ -> {}, Set.of(MaintenanceTask.GC), /* endsPoolRetention= */ false, ProgressListener.NONE);
+
+        assertThat(restoreCount).hasValue(2);
+        assertThat(getObjectCount(FORK)).isEqualTo(2 * OBJECTS_PER_COMMIT);
+        assertCloneIsExact(FORK);
+    }
+
+    @Test
     void restoreCostsTheSameReadsForAnyNumberOfRefs() throws IOException {
         List<Integer> readCounts = new ArrayList<>();
         for (int refCount : List.of(100, 5000)) {
@@ -238,9 +272,9 @@ class RetentionTest {
             StoreFixture.pushCommands(store.open(FORK), commands, null);
             String id = store.open(FORK).getId();
             store.delete(FORK);
-            table.readCount = 0;
+            table.readCount.set(0);
             restoreRepository(id);
-            readCounts.add(table.readCount);
+            readCounts.add(table.readCount.get());
         }
 
         assertThat(readCounts.getLast()).isEqualTo(readCounts.getFirst()).isLessThan(15);
