@@ -8,6 +8,7 @@ import dev.packtable.cluster.TableClient;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendServer;
 import dev.packtable.frontend.FrontendServices;
+import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.OffHeapChunkCache;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -71,8 +73,8 @@ public final class FrontendCommand implements Callable<Integer> {
         CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
         Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
                 .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);
-        Future<?> warmUp =
-                CompletableFuture.runAsync(() -> runWarmUp(settings, serverConfig, tables), runtime::startCpuTask);
+        Future<?> warmUp = CompletableFuture.runAsync(
+                () -> runWarmUp(settings, serverConfig, tables, store), runtime::startCpuTask);
         AccessLogWriter accessLog = new AccessLogWriter();
         FrontendServer server = FrontendServer.start(
                 serverConfig,
@@ -88,13 +90,14 @@ public final class FrontendCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void runWarmUp(FrontendSettings settings, FrontendConfig config, Tables tables) {
+    private static void runWarmUp(
+            FrontendSettings settings, FrontendConfig config, Tables tables, RepositoryStore store) {
         if (settings.getWarmUpTime().isZero()) {
             return;
         }
         long deadlineNanos = System.nanoTime() + settings.getWarmUpTime().toNanos();
         AtomicBoolean isDone = new AtomicBoolean();
-        Thread.startVirtualThread(() -> WarmUp.readAbsentRows(tables, isDone::get));
+        Thread.startVirtualThread(() -> new WarmUpReads(tables, store, new SplittableRandom()).runSteps(isDone::get));
         try {
             int roundCount =
                     WarmUp.runRounds(settings.scratchDir(), config.tls(), _ -> System.nanoTime() - deadlineNanos < 0);

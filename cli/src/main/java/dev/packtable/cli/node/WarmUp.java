@@ -1,6 +1,7 @@
 package dev.packtable.cli.node;
 
-import com.google.protobuf.ByteString;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.frontend.FrontendServer;
@@ -12,12 +13,12 @@ import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
-import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -26,20 +27,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.UUID;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads and compiles the code of common requests before real ones arrive. It serves them from a private front end on
- * loopback, with tables in memory, so the cluster sees only the reads of {@link #readAbsentRows}. See journal/compilation.md.
+ * loopback, with tables in memory, so the cluster sees only the {@link WarmUpReads}. See journal/compilation.md.
  */
 final class WarmUp {
     /** More than a pool takes before its first compaction and its first merge of refs. */
@@ -58,7 +58,9 @@ final class WarmUp {
     private static final long HEAP_BYTES_PER_POOL = 8 << 20;
 
     private static final int CACHE_BYTES = 4 << 20;
-    private static final Duration READ_INTERVAL = Duration.ofMillis(100);
+
+    /** The collision detector's largest method has branches that only one block in thousands takes. */
+    private static final int HASHED_BYTES_PER_POOL = 512 << 10;
 
     private final WarmUpClient client;
     private final String owner;
@@ -71,27 +73,6 @@ final class WarmUp {
         this.owner = owner;
         this.caches = caches;
         this.commits = commits;
-    }
-
-    /**
-     * Connects to the storage nodes and runs the table client, by reading rows that do not exist until {@code isDone}. It
-     * is paced, since a whole fleet may start at once.
-     */
-    static void readAbsentRows(Tables tables, BooleanSupplier isDone) {
-        Random random = new Random();
-        byte[] key = new byte[32];
-        while (!isDone.getAsBoolean()) {
-            random.nextBytes(key);
-            ByteString row = ByteString.copyFrom(key);
-            try {
-                tables.metadata().readCell(row, row);
-                tables.objectIndex().readRows(List.of(row));
-                tables.chunks().readRowsFromAny(List.of(row));
-            } catch (UnavailableException _) {
-                // The readiness check reports this.
-            }
-            LockSupport.parkNanos(READ_INTERVAL.toNanos());
-        }
     }
 
     /** Runs rounds of requests on each client while {@code shouldContinue} holds for its count, and returns their total. */
@@ -159,6 +140,9 @@ final class WarmUp {
             repository = root;
             client.callApi("", Map.of("name", root));
             pushCommit(commits.getFirst());
+            byte[] content = new byte[HASHED_BYTES_PER_POOL];
+            ThreadLocalRandom.current().nextBytes(content);
+            CollisionDetector.checkObject(OBJ_BLOB, ByteBuffer.wrap(content));
         }
         if (round % ROUNDS_PER_FORK == 0) {
             client.callApi("", Map.of("name", owner + "/fork" + round, "fork_of", repository));

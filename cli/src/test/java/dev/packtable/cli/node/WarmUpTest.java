@@ -4,13 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.cli.support.Subprocess;
 import dev.packtable.frontend.FrontendConfig;
-import dev.packtable.store.Tables;
-import dev.packtable.table.KeyRange;
-import dev.packtable.table.memory.InMemoryContentTable;
-import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,16 +30,5 @@ class WarmUpTest {
         FrontendConfig.Tls tls = new FrontendConfig.Tls(directory.resolve("chain.pem"), directory.resolve("key.pem"));
 
         assertThat(WarmUp.runRounds(directory, tls, count -> count < 2)).isEqualTo(2 * WarmUp.CLIENT_NAMES.size());
-    }
-
-    @Test
-    void readsLeaveTheTablesEmpty() {
-        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable());
-        AtomicInteger checkCount = new AtomicInteger();
-
-        WarmUp.readAbsentRows(tables, () -> checkCount.incrementAndGet() > 3);
-
-        assertThat(checkCount).hasValue(4);
-        assertThat(tables.chunks().scanKeys(KeyRange.ALL, null, 1)).isEmpty();
     }
 }
