@@ -250,7 +250,7 @@ public final class ContentService {
 
     private void recordRead(Request request, KeyList keys) {
         if (!request.getBackground()) {
-            statistics.recordRead(request.getTabletId(), keys.getKeysCount());
+            statistics.recordRead(request.getTabletId(), keys.getKeysList());
         }
     }
 

@@ -1,41 +1,46 @@
 package dev.packtable.cluster.content;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.HotTablets;
 import dev.packtable.cluster.placement.SplitPlanner;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.table.KeyRange;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The size and read rate of each content replica, for the placement group. Thread-safe. */
 public final class TabletStatistics {
     /** The rate is a moving average over about this long, so that one bulk read does not make a tablet hot. */
-    private static final Duration RATE_WINDOW = Duration.ofSeconds(30);
+    private static final Duration RATE_WINDOW = Duration.ofSeconds(10);
 
-    private record Measurement(ByteString endKey, long storedBytes, ByteString splitKey, long keysPerSecond) {}
+    private record Measurement(
+            ByteString endKey, long storedBytes, ByteString splitKey, long keysPerSecond, ByteString loadSplitKey) {}
 
     private final ContentReplicas replicas;
     private final long minSplitBytes;
-    private final Map<Long, LongAdder> readKeyCounts = new ConcurrentHashMap<>();
+    private final long splitKeysPerSecond;
+    private final Map<Long, LoadSampler> samplers = new ConcurrentHashMap<>();
     private volatile NavigableMap<ByteString, Measurement> measurementsByStartKey = new TreeMap<>(KeyRange.KEY_ORDER);
 
     public TabletStatistics(ContentReplicas replicas, long tabletSplitBytes) {
         this.minSplitBytes = SplitPlanner.getMinSplitBytes(tabletSplitBytes);
+        this.splitKeysPerSecond = HotTablets.getSplitKeysPerSecond(tabletSplitBytes);
         this.replicas = replicas;
     }
 
-    void recordRead(long tabletId, int keyCount) {
-        getReadKeyCount(tabletId).add(keyCount);
+    void recordRead(long tabletId, List<ByteString> keys) {
+        getSampler(tabletId).recordRead(keys);
     }
 
-    private LongAdder getReadKeyCount(long tabletId) {
-        return readKeyCounts.computeIfAbsent(tabletId, _ -> new LongAdder());
+    private LoadSampler getSampler(long tabletId) {
+        return samplers.computeIfAbsent(tabletId, _ -> new LoadSampler(splitKeysPerSecond));
     }
 
     /** Called once each {@code period}. Reads the disk. */
@@ -45,11 +50,17 @@ public final class TabletStatistics {
                 .getContentTablets()
                 .forEach(tablet -> measurements.put(tablet.getStartKey(), measure(tablet, period)));
         measurementsByStartKey = measurements;
+        samplers.keySet()
+                .retainAll(replicas.getView().getContentTablets().stream()
+                        .map(Tablet::getId)
+                        .collect(Collectors.toSet()));
     }
 
     private Measurement measure(Tablet tablet, Duration period) {
         long lastRate = getLastRate(tablet);
-        long excessKeyCount = getReadKeyCount(tablet.getId()).sumThenReset() - lastRate * period.toSeconds();
+        LoadSampler sampler = getSampler(tablet.getId());
+        ByteString loadSplitKey = sampler.findSplitKey();
+        long excessKeyCount = sampler.takeKeyCount() - lastRate * period.toSeconds();
         long rate = lastRate + Math.floorDiv(excessKeyCount, RATE_WINDOW.toSeconds());
         CellStore cells = replicas.getCells();
         long storedBytes = cells.estimateBytes(
@@ -57,11 +68,11 @@ public final class TabletStatistics {
         Measurement last = findMeasurement(tablet);
         // Finding a split key takes a hundred size estimates, so it is kept until the size has changed by a tenth.
         if (last != null && Math.abs(storedBytes - last.storedBytes()) <= last.storedBytes() / 10) {
-            return new Measurement(last.endKey(), last.storedBytes(), last.splitKey(), rate);
+            return new Measurement(last.endKey(), last.storedBytes(), last.splitKey(), rate, loadSplitKey);
         }
         ByteString splitKey =
                 storedBytes < minSplitBytes ? ByteString.EMPTY : SplitKeys.findMiddle(cells, tablet, storedBytes);
-        return new Measurement(tablet.getEndKey(), storedBytes, splitKey, rate);
+        return new Measurement(tablet.getEndKey(), storedBytes, splitKey, rate, loadSplitKey);
     }
 
     /** Each half of a split tablet starts with half its rate. */
@@ -84,6 +95,10 @@ public final class TabletStatistics {
         if (measurement != null) {
             report.setStoredBytes(measurement.storedBytes())
                     .setSplitKey(measurement.splitKey())
+                    .setLoadSplitKey(
+                            measurement.keysPerSecond() > splitKeysPerSecond
+                                    ? measurement.loadSplitKey()
+                                    : ByteString.EMPTY)
                     .setKeysPerSecond(measurement.keysPerSecond());
         }
     }

@@ -237,10 +237,12 @@ public final class ClusterReports {
         return estimates.length == 0 ? 0 : estimates[estimates.length / 2];
     }
 
+    /** Returns the highest rate among the replicas, since a new one has measured little. */
     long getKeysPerSecond(Tablet tablet) {
         return streamReplicaReports(tablet)
                 .mapToLong(ReplicaReport::getKeysPerSecond)
-                .sum();
+                .max()
+                .orElse(0);
     }
 
     public Optional<String> findLeaderId(Tablet tablet) {

@@ -27,14 +27,16 @@ final class MovePlanner {
     private final MapEditor editor;
     private final TabletMap map;
     private final ClusterReports reports;
+    private final HotTablets hotTablets;
     private final List<NodeRecord> usableNodes;
     private final Map<String, Long> lowestLoads = new HashMap<>();
     private final NodeLoads loads = new NodeLoads();
     private final NodeLoads incomingMoveCounts = new NodeLoads();
     private final Map<String, Long> incomingBytes = new HashMap<>();
 
-    MovePlanner(MapEditor editor, ClusterReports reports) {
+    MovePlanner(MapEditor editor, ClusterReports reports, HotTablets hotTablets) {
         this.editor = editor;
+        this.hotTablets = hotTablets;
         this.map = editor.getBase();
         this.reports = reports;
         this.usableNodes = map.getNodes().stream()
@@ -174,10 +176,43 @@ final class MovePlanner {
         return tablet.isSplitPending() || map.isSplitting(tablet.getId());
     }
 
+    /** Moves replicas of hot tablets within their zones, away from nodes that have other hot tablets. */
+    void spreadHotTablets() {
+        if (hotTablets.getTablets().isEmpty() || hasUnreportedTablet()) {
+            return;
+        }
+        for (Tablet tablet : hotTablets.getTablets()) {
+            if (!editor.isChanged(tablet) && reports.isConverged(tablet)) {
+                var _ = tablet.getReplicas().stream()
+                        .sorted(Comparator.comparingLong(nodeId -> -hotTablets.getNodeRate(nodeId)))
+                        .anyMatch(sourceId -> tryMoveHotReplica(tablet, sourceId));
+            }
+        }
+    }
+
+    private boolean tryMoveHotReplica(Tablet tablet, String sourceId) {
+        Optional<String> destinationId = listNodesWithSpace(tablet).stream()
+                .filter(node -> node.getZone().equals(getNode(sourceId).getZone()))
+                .map(NodeRecord::getId)
+                .filter(nodeId -> !tablet.getHosts().contains(nodeId))
+                .min(Comparator.comparingLong(hotTablets::getNodeRate)
+                        .thenComparingLong(nodeId -> loads.get(tablet.getTableName(), nodeId)))
+                .filter(nodeId -> hotTablets.reducesImbalance(tablet, sourceId, nodeId));
+        destinationId.ifPresent(nodeId -> {
+            startMove(tablet, sourceId, nodeId);
+            hotTablets.recordMove(tablet, sourceId, nodeId);
+        });
+        return destinationId.isPresent();
+    }
+
+    /** A tablet that has just changed has no report yet, and would look empty and idle. */
+    private boolean hasUnreportedTablet() {
+        return map.getTablets().stream()
+                .anyMatch(tablet -> reports.streamReplicaReports(tablet).noneMatch(ReplicaReport::hasStoredBytes));
+    }
+
     void balanceLoad() {
-        // A tablet that has just changed has no report yet, and would look empty.
-        if (map.getTablets().stream()
-                .anyMatch(tablet -> reports.streamReplicaReports(tablet).noneMatch(ReplicaReport::hasStoredBytes))) {
+        if (hasUnreportedTablet()) {
             return;
         }
         map.getTablets().stream()
@@ -227,6 +262,7 @@ final class MovePlanner {
                 NodeLoads.countInZone(peers, source.getZone()) - NodeLoads.countInZone(peers, destination.getZone());
         return zoneGain > 0
                 || (zoneGain == 0
+                        && !hotTablets.isHot(tablet)
                         && reducesImbalance(
                                 tablet, source.getId(), loads.get(tablet.getTableName(), destination.getId())));
     }

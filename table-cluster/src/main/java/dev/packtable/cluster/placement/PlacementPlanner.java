@@ -19,11 +19,13 @@ public final class PlacementPlanner {
         if (editor.hasChanges()) {
             return;
         }
-        MovePlanner moves = new MovePlanner(editor, reports);
+        HotTablets hotTablets = new HotTablets(editor.getBase(), reports, tabletSplitBytes);
+        MovePlanner moves = new MovePlanner(editor, reports, hotTablets);
         moves.endMoves();
         moves.restoreReplicas();
-        SplitPlanner.splitTablets(editor, reports, tabletSplitBytes);
+        SplitPlanner.splitTablets(editor, reports, hotTablets, tabletSplitBytes);
         GroupSplitPlanner.planSplit(editor, reports, tabletSplitBytes);
+        moves.spreadHotTablets();
         moves.balanceLoad();
         if (!editor.hasChanges() && editor.getBase().findPendingChild().isEmpty()) {
             balanceLeaders(editor, reports);

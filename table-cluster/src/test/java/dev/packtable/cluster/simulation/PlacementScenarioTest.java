@@ -7,10 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
-import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.NodeRecord;
-import dev.packtable.cluster.proto.Request;
-import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.TestCells;
@@ -18,7 +15,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import io.microraft.MembershipChangeMode;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -57,24 +54,46 @@ class PlacementScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6, false", "12, true"})
-    void hotTabletSplitsOnlyIfManyOtherNodesAreIdle(int nodeCount, boolean expectedToSplit) {
+    @CsvSource({"uniform, 3, 3, 3", "uniform, 6, 6, 6", "uniform, 24, 12, 24", "one row, 12, 3, 3", "scan, 12, 3, 3"})
+    void hotRowsSpreadOverNodesOnlyIfThatDividesTheirLoad(
+            String pattern, int nodeCount, int minHostCount, int maxHostCount) {
         SimulatedCluster cluster = new SimulatedCluster(4, nodeCount);
-        List<Cell> cells = TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8("one pool"), 20, 1);
-        cluster.client.await(cluster.client.content.write(cluster.client.process, cells));
-        TabletMap before = cluster.runUntilConverged(3);
-        Tablet tablet = before.getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cells.getFirst())));
-        Request read = tablet.newRequest()
-                .setReadCells(KeyList.newBuilder().addAllKeys(Collections.nCopies(100_000, tablet.getStartKey())))
-                .build();
-        Transport transport = cluster.createTransport("reader");
-        for (int count = 0; count < 110; count++) {
-            transport.send(before.findNode(tablet.getReplicas().get(count % 3)), read);
+        cluster.restartWithSplitBytes(4 << 20);
+        // The cells are not written, so no tablet splits for its size.
+        List<Cell> cells =
+                TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8("one pool"), 400, 1).stream()
+                        .sorted(Comparator.comparing(Cell::key))
+                        .toList();
+        cluster.runUntilConverged(3);
+
+        for (int second = 0; second < 40; second++) {
+            List<Cell> readCells = switch (pattern) {
+                case "uniform" -> cells;
+                case "scan" -> cells.subList(10 * second, 10 * second + 10);
+                default -> cells.subList(200, 201);
+            };
+            for (int count = 0; count < 800 / readCells.size(); count++) {
+                sendRowRead(cluster, readCells);
+            }
+            cluster.simulation.runFor(Duration.ofSeconds(1));
         }
-        cluster.simulation.runFor(Duration.ofSeconds(5));
-        assertThat(cluster.runUntilConverged(3).getTablets().size()
-                        > before.getTablets().size())
-                .isEqualTo(expectedToSplit);
+
+        TabletMap map = cluster.runUntilConverged(3);
+        assertZonesDistinct(map);
+        assertThat(
+                        cells.stream()
+                                .flatMap(cell -> map
+                                        .getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cell)))
+                                        .getReplicas()
+                                        .stream())
+                                .distinct())
+                .hasSizeBetween(minHostCount, maxHostCount);
+    }
+
+    private static void sendRowRead(SimulatedCluster cluster, List<Cell> cells) {
+        var _ = cluster.client.content.readRows(
+                cluster.client.process,
+                cells.stream().map(cell -> cell.key().row()).toList());
     }
 
     @Test
