@@ -39,6 +39,13 @@ The generator's branches edit 32 directories each and add no file, which suits t
 SHA-1 was 19% of the front ends' CPU in the first run and 9% in the last. With a hit, a cached full clone took 1.14 CPU s per GB instead of 1.63:
 see [streamed-packs.md](streamed-packs.md).
 
+## A checkpoint that arrives late
+
+The read of the shared checkpoints had a timeout of 50 ms, and at 30x on the fleet a whole poll took 54 ms at the median. So a saturated front end probably hashed packs whose checkpoints existed; the fleet did not record its hits.
+A pack now starts after 50 ms, and stops hashing when the answer comes. Only tests have exercised that: on one machine the read is never late.
+
+In the `fleet` workload with 2 million objects, 85% of the bytes of depth-1 clones were not hashed. The full clones of the largest pool had about 1,200 possible object counts, so their hits grow over the first few thousand clones.
+
 ## Next steps
 
 1. A burst of equal clones hashes once per clone, because a checkpoint is published only when its response ends.

@@ -166,10 +166,50 @@ The front ends read under 0.4% of the bytes that they sent from storage, so the 
 A byte cost twice as much as on an idle machine, probably because the virtual cores are hyperthreads that the clients share. In the second run the front ends' CPU was: JIT 17%, encryption 16%, sends 16%, SHA-1 9%,
 copies and checksums 11%, slicing and offsets 7%, and planning and re-encoding 8%. Neither release 0.3.0 nor git ran on those machines, so the runs show no gain per unit, and the goal of 0.17 of git's CPU is not near.
 
+## The third pass
+
+It changed nothing in this path, and the three goals stay missed. One clone at a time, on 8 cores of a machine with a load average of 100, three alternating runs of 8d4bda49 against c043d8d:
+
+| CPU s per GB, all processes | c043d8d | 8d4bda49 | Ratio of the medians | Goal |
+| --- | --- | --- | --- | --- |
+| Full clone, uncached | 7.54, 5.26, 5.24 | 3.83, 3.23, 3.06 | 0.61 | 0.4 |
+| Full clone, cached | 2.05, 1.51, 1.76 | 1.74, 1.53, 1.70 | 0.97 | 0.65 |
+| Depth-1 clone, empty caches | 11.7, 10.0, 7.12 | 6.61, 5.93, 5.93 | 0.59 | 0.4 |
+
+A busy machine slows all stages alike, so these profiles are scaled to SHA-1's 0.50 on an idle one. They omit the JIT, and no pack had a checkpoint.
+
+| CPU s per GB | Limit | Uncached | Cached | Depth 1, empty caches |
+| --- | --- | --- | --- | --- |
+| Storage node: read; encrypt; send | 0.05; 0.12; 0.29 | 0.09; 0.13; 0.28 | | 0.08; 0.14; 0.35 |
+| Receive; decrypt | 0.15; 0.12 | 0.10; 0.14 | | 0.09; 0.16 |
+| Copy into an array, and into the cache | 0.07 | 0.08 | 0.09 | 0.18 |
+| Checksums | 0.09; cached 0.03 | 0.08 | 0.02 | 0.07 |
+| Slice chunks, record offsets, copy into packets | 0.02 | 0.21 | 0.12 | 0.18 |
+| Walk trees | 0 | | | 0.27 |
+| SHA-1 | 0.50 | 0.50 | 0.50 | 0.50 |
+| Encrypt; send | 0.12; 0.29 | 0.12; 0.33 | 0.10; 0.20 | 0.10; 0.21 |
+| Wake-ups, the node's prefetch, GC and idle work | 0 | 0.54 | 0.03 | 1.14 |
+| Total | 1.82; cached 1.03 | 2.60 | 1.06 | 3.47 |
+
+Every stage that moves or transforms bytes is at its limit. SHA-1, TLS and the sockets are 75% of a cached clone and 62% of an uncached one. With no other cost, and an unchanged share of the JIT, the ratios would be 0.73 and 0.38, so the cached goal needs fewer hashed bytes, and the uncached one that too or no overhead at all.
+The cached total was between 1.06 and 1.41 in the profiles of this pass, mostly because a send took 0.20 to 0.32.
+
+| Tried on a cached clone | Result |
+| --- | --- |
+| Buffers of 66 KiB with writes of 256 KiB; of 128 KiB with writes of 128 and of 512 KiB | Sends took 0.21 and 0.34 in one profile each, against 0.27 and 0.32. In [the mix on 2 cores](stream-scheduling.md), the streams took 76 and 71 CPU s against 70. |
+| A send buffer of 512 KiB | 0.28: the same |
+| `TCP_NOTSENT_LOWAT` of 256 KiB, through a preloaded library, in 12 interleaved rounds | The front end took 1.72 against 1.49 |
+| CUBIC instead of BBR, likewise | 1.41 against 1.49, within the noise |
+| Other thresholds for `rep movsb`, since BoringSSL's copy of each record uses glibc's SSE2 `memmove` | Within the noise. The copy is 0.03. |
+| AES-128 instead of curl's AES-256 | Not built. Both use VAES, and the storage hop's AES-128 costs the same in the table. |
+
+The bytes that the fleet read from storage are capacity misses. Its front ends have 1.85 GB for 3.75 GB of chunks. The best fixed content, all tips and then the largest pool, would miss about 520 GB in the phase at 30x, which read 464 GB.
+So no admission policy can lower them much.
+
 ## Next steps
 
-1. Serve static packs. Only they remove TLS, the sends and SHA-1 from the front ends.
-2. Send a complete chunk without cross-chunk deltas from the cache's pages straight to the TLS engine. That needs pinned pages, and would save up to a tenth of the mix's CPU.
+1. Skip the work per entry for a segment's leading complete chunks, with a cached list of the headers to rewrite. That is at most 0.09, and relocation needs the written numbers.
+2. With a checkpoint, send a complete chunk from the cache's pages straight to the TLS engine. That needs pinned pages, and would save up to 0.12.
 3. A depth-1 clone through a cold front end spends 0.7 s per GB on its tree walk.
 4. Keep the offsets of bases by location. Relocation needs the set of written numbers, which is what costs a cache miss per entry.
 5. Measure a pool beyond the storage nodes' page cache, on many machines, small reads beside bulk reads, and the mix beside git on one machine. None of these was measured.
