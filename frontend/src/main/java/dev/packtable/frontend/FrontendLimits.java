@@ -27,7 +27,8 @@ public record FrontendLimits(
         long heapBytes = layout.heapBytes();
         int coreCount = Runtime.getRuntime().availableProcessors();
         return new FrontendLimits(
-                Math.clamp(heapBytes / (256 << 20), 1, Math.ceilDiv(coreCount, 2)),
+                // Handshakes and sockets are half of the CPU time of small pushes.
+                Math.clamp(heapBytes / (128 << 20), 1, Math.max(1, coreCount * 3 / 4)),
                 Math.clamp(heapBytes / (64 << 10), 1_024, 65_536),
                 Duration.ofMinutes(10),
                 layout.getAdvertisementCacheBytes(),
