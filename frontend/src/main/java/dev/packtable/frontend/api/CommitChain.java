@@ -106,6 +106,21 @@ final class CommitChain {
         }
     }
 
+    /** Returns up to {@code maxPathCount} files that the first call, a merge, has changed. */
+    List<String> listMergedPaths(int maxPathCount) throws IOException {
+        Link first = links.getFirst();
+        return browsers.combined().listChangedPaths(first.command().oldId(), first.tip(), maxPathCount);
+    }
+
+    /** Reads in batches the directories that calls which change {@code paths} would read one at a time. */
+    void prefetchDirectories(List<String> paths) {
+        try {
+            browsers.combined().prefetchDirectories(links.getLast().tip(), paths);
+        } catch (RuntimeException _) {
+            // A call that needs the data fails by itself.
+        }
+    }
+
     List<Link> getLinks() {
         return links;
     }

@@ -2,6 +2,7 @@ package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.browse.CommitWriter;
 import dev.packtable.frontend.browse.MergeConflictException;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
@@ -45,10 +46,16 @@ final class TipQueue {
     /** The log entries of a chain, of up to 4 KiB each, must fit one metadata write. */
     private static final int MAX_CHAIN_LENGTH = 128;
 
+    private static final int MAX_PREFETCHED_PATHS_PER_CALL = 32;
+
     private record Key(RepositoryName name, String repositoryId, String refName) {}
 
     private static final class Waiter {
         final CommitCall call;
+
+        /** Some of the files that the call probably changes. Other front ends may change their directories until its turn. */
+        final List<String> likelyPaths;
+
         final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
 
         /** Completes with nothing when the call becomes the leader. */
@@ -57,7 +64,8 @@ final class TipQueue {
         /** Whether a leader may be publishing the call. Guarded by the queue. */
         boolean isClaimed;
 
-        Waiter(CommitCall call) {
+        Waiter(CommitCall call, List<String> likelyPaths) {
+            this.likelyPaths = likelyPaths;
             this.call = call;
         }
 
@@ -86,10 +94,13 @@ final class TipQueue {
         CommitChain.checkWritable(call, repository);
         Key key = new Key(
                 call.api().getRepositoryName(), repository.getId(), call.body().getRefName());
-        if (call.body() instanceof CommitRequests.MergeBody && hasWaiters(key)) {
-            prefetchMerge(call);
-        }
-        Waiter waiter = new Waiter(call);
+        List<String> likelyPaths = call.body() instanceof CommitRequests.MergeBody && hasWaiters(key)
+                ? prefetchMerge(call)
+                : call.edits().stream()
+                        .limit(MAX_PREFETCHED_PATHS_PER_CALL)
+                        .map(CommitWriter.FileEdit::path)
+                        .toList();
+        Waiter waiter = new Waiter(call, likelyPaths);
         if (!enqueue(key, waiter)) {
             RequestContext.startCommitWait();
             Optional<CommitChain.Link> link = RequestCpu.callWithoutCpuPermit(() -> awaitTurn(key, waiter));
@@ -105,12 +116,13 @@ final class TipQueue {
         }
     }
 
-    /** Merges into the stored tip, and discards the result. The leader, which works serially, then finds the objects in the caches. */
-    private void prefetchMerge(CommitCall call) {
+    /** Merges into the stored tip, and returns only changed paths. The leader, which works serially, then finds the objects in the caches. */
+    private List<String> prefetchMerge(CommitCall call) {
         try (var _ = RequestMemory.openScope()) {
-            var _ = new CommitChain(access, call);
+            return new CommitChain(access, call).listMergedPaths(MAX_PREFETCHED_PATHS_PER_CALL);
         } catch (IOException | MergeConflictException | RuntimeException _) {
             // Only the result at the call's turn counts.
+            return List.of();
         }
     }
 
@@ -166,6 +178,11 @@ final class TipQueue {
     /** Returns the first of {@code candidates}, which are now in {@code chain}. */
     private static List<Waiter> appendFollowers(CommitChain chain, List<Waiter> candidates) {
         long startNanos = System.nanoTime();
+        if (candidates.size() > 1) {
+            chain.prefetchDirectories(candidates.stream()
+                    .flatMap(candidate -> candidate.likelyPaths.stream())
+                    .toList());
+        }
         List<Waiter> followers = new ArrayList<>();
         for (Waiter candidate : candidates) {
             if (System.nanoTime() - startNanos > MAX_BUILD_TIME.toNanos() || !chain.tryAppend(candidate.call)) {

@@ -183,6 +183,18 @@ public final class RepositoryBrowser {
         reader.prefetchObjects(ids);
     }
 
+    /** Reads the directories above {@code paths} in {@code commit}, with one batch per level. */
+    public void prefetchDirectories(Commit commit, List<String> paths) {
+        var _ = new TreeReader(reader).findEntries(getRoot(commit), paths);
+    }
+
+    /** Returns up to {@code maxPathCount} of the files that differ between two commits. */
+    public List<String> listChangedPaths(ObjectId oldId, Commit commit, int maxPathCount) throws IOException {
+        return TreeDiff.compute(reader, readRoot(oldId), getRoot(commit), maxPathCount).changes().stream()
+                .map(PathChange::newPath)
+                .toList();
+    }
+
     public void writeArchive(Commit commit, ArchiveFormat format, String directoryName, OutputStream output)
             throws IOException {
         CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit));
