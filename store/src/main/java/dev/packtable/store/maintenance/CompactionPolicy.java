@@ -22,6 +22,7 @@ final class CompactionPolicy {
 
     private static final long MIN_LARGE_SEGMENT_BYTES = 1 << 20;
 
+    private static final long MAX_SMALL_PUSH_BYTES = 2 << 20;
     private static final long MAX_OUTPUT_BYTES = 4L << 30;
 
     private static final int LARGE_FRACTION_DIVISOR = 32;
@@ -61,12 +62,13 @@ final class CompactionPolicy {
         return getStoredBytes(inputs) >= getStoredBytes(segments) / LARGE_FRACTION_DIVISOR;
     }
 
-    /** Returns whether batches of pushes arrive faster than a compaction could hash them again and search them. */
+    /** Returns whether small pushes and batches arrive faster than a compaction could hash them again and search them. */
     static boolean isSaturated(StoreRuntime runtime, List<SegmentEntry> segments) {
         return runtime.exceeds(
-                Threshold.SEARCHED_BATCH_BYTES,
+                Threshold.SEARCHED_INFLOW_BYTES,
                 getStoredBytes(segments.stream()
-                        .filter(segment -> segment.record().getIsBatch() && segment.isRecentPush(runtime))
+                        .filter(segment -> segment.record().getStoredBytes() <= MAX_SMALL_PUSH_BYTES
+                                && segment.isRecentPush(runtime))
                         .toList()));
     }
 

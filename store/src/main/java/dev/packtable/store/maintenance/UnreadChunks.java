@@ -35,12 +35,11 @@ record UnreadChunks(StoreServices services, ObjectLoader loader, List<ChunkSelec
             RoaringBitmap objects,
             Supplier<RoaringBitmap> movedObjectsReader) {
         List<ChunkSelection> candidates = loader.selectEntries(objects).stream()
-                .filter(selection ->
-                        selection.entries().cardinality() == selection.chunk().getEntryCount()
-                                && selection.chunk().continuations().isEmpty()
-                                && selection.chunk().data() instanceof ChunkAddress.Stored stored
-                                && ChunkWriter.canReuse(stored)
-                                && services.runtime().exceeds(Threshold.REWRITTEN_CHUNK_BYTES, stored.size()))
+                .filter(selection -> selection.isComplete()
+                        && selection.chunk().continuations().isEmpty()
+                        && selection.chunk().data() instanceof ChunkAddress.Stored stored
+                        && ChunkWriter.canReuse(stored)
+                        && services.runtime().exceeds(Threshold.REWRITTEN_CHUNK_BYTES, stored.size()))
                 .toList();
         RoaringBitmap movedObjects = candidates.isEmpty() ? new RoaringBitmap() : movedObjectsReader.get();
         UnreadChunks selected = new UnreadChunks(services, loader, new ArrayList<>(), new RoaringBitmap());
@@ -63,7 +62,7 @@ record UnreadChunks(StoreServices services, ObjectLoader loader, List<ChunkSelec
     void appendTo(SegmentWriter writer) {
         forEachLocalIndex(chunks, (chunk, localIndex) -> {
             services.runtime().recordPath(RarePath.CHUNK_REUSED_UNREAD);
-            writer.addStoredChunk((ChunkAddress.Stored) chunk.chunk().data(), localIndex);
+            writer.addStoredChunk((ChunkAddress.Stored) chunk.chunk().data(), localIndex, loader.getObjectFormat());
         });
     }
 

@@ -149,8 +149,8 @@ public enum Threshold {
     COMPACTION_INPUT_COUNT(32),
     /** Recent pushes of more bytes are due for a delta search, if they are a large fraction of their pool. */
     UNSEARCHED_PUSH_BYTES(64 << 10),
-    /** If the batches of the last second have more bytes, a delta search could not keep up, so a compaction only copies. */
-    SEARCHED_BATCH_BYTES(4 << 20),
+    /** If the small pushes of the last second have more bytes, a delta search could not keep up, so a compaction only copies. */
+    SEARCHED_INFLOW_BYTES(4 << 20),
     /** A compaction of more objects keeps their stored deltas. */
     DELTA_SEARCH_OBJECT_COUNT(500_000),
     /** A larger compaction takes the major lease. The limit is lower for one that searches for deltas. */

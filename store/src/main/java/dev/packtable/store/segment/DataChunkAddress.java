@@ -60,7 +60,7 @@ public record DataChunkAddress(
         return chainBases.isEmpty() ? DeltaSource.NO_BASE : chainBases.get(entry) - 1;
     }
 
-    public int getEntryCount() {
+    int getEntryCount() {
         return index.size() / ObjectInfo.getRowBytes(format);
     }
 

@@ -149,7 +149,8 @@ public final class SegmentWriter {
     }
 
     /** Appends a chunk of another write that holds only whole blobs outside of the tip tree. The directory does not list them. */
-    public void addStoredChunk(ChunkAddress.Stored data, byte[] storedIndex) {
+    public void addStoredChunk(ChunkAddress.Stored data, byte[] storedIndex, ObjectFormat indexFormat) {
+        format = indexFormat;
         finishChunk(List.of());
         checkChunkCount();
         for (int entry = 0; entry < storedIndex.length / ObjectInfo.getRowBytes(format); entry++) {
@@ -157,6 +158,7 @@ public final class SegmentWriter {
         }
         header.addDataChunks(DataChunkRecord.newBuilder()
                 .setData(chunks.reuseChunk(data))
+                .setObjectFormat(Codecs.encodeFormat(format))
                 .setIndex(writeChunk(storedIndex, indexSequence)));
     }
 

@@ -8,6 +8,7 @@ import dev.packtable.store.runtime.Threshold;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,12 @@ record SimulatedRuntime(
                     : random.nextLogUniform(1, 24);
             int defaultValue = threshold.getDefaultValue();
             thresholds.put(threshold, random.nextBoolean(0.2) ? defaultValue : Math.min(value, defaultValue));
+        }
+        // The bitmaps and chunks of the workload are smaller than its other sizes.
+        for (Threshold threshold : List.of(Threshold.RECORD_NUMBERS_BYTES, Threshold.REWRITTEN_CHUNK_BYTES)) {
+            if (random.nextBoolean(0.4)) {
+                thresholds.put(threshold, random.nextLogUniform(8, 64));
+            }
         }
         return thresholds;
     }
