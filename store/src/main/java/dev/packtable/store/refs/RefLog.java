@@ -204,8 +204,11 @@ public final class RefLog {
         }
         long member = state.getId().member();
         ByteString key = PoolCell.REF_LOG_ARCHIVE.getKey(member);
-        RefLogArchive newArchive =
-                appendRecentPages(services, state.getLoader().getSnapshot(), new ArrayList<>(archive.getPagesList()));
+        RefLogArchive newArchive = appendRecords(
+                services,
+                state.getLoader().getSnapshot(),
+                new ArrayList<>(archive.getPagesList()),
+                streamRecentRecords());
         // Each merge of the overlay rewrites the repository's record, so a busy one's is never unchanged for this long.
         // Whatever clears the log or removes the repository deletes the cells too.
         state.startPoolWrite()
@@ -217,33 +220,55 @@ public final class RefLog {
                 .tryCommit();
     }
 
-    /** Stores the whole log in {@code target}, and returns its archive record. */
-    public RefLogArchive copyTo(StoreServices services, PoolSnapshot target) {
+    /**
+     * A copy of a log in another pool.
+     *
+     * @param firstSequence that of the first record, or 0. It changes when the log is cleared.
+     */
+    public record Copy(RefLogArchive archive, long firstSequence, long lastSequence) {}
+
+    /** Stores the whole log in {@code target}. It extends {@code earlier}, whose pages must still be stored, if that is a prefix of it. */
+    public Copy copyTo(StoreServices services, PoolSnapshot target, @Nullable Copy earlier) {
+        long firstSequence = streamRecords(Long.MIN_VALUE, _ -> {})
+                .map(RefLogRecord::getSequence)
+                .findFirst()
+                .orElse(0L);
         List<RefLogArchive.Page> pages = new ArrayList<>();
-        RefLogPages.streamRecordPages(state.getLoader(), archive, Long.MIN_VALUE)
-                .forEach(page -> pages.add(page.toBuilder()
-                        .setRecords(
-                                services.writeValue(target, state.getLoader().readValue(page.getRecords())))
-                        .build()));
-        return appendRecentPages(services, target, pages);
+        Stream<RefLogRecord> records;
+        if (earlier != null && earlier.firstSequence() == firstSequence) {
+            pages.addAll(earlier.archive().getPagesList());
+            records = streamRecords(earlier.lastSequence(), _ -> {});
+        } else {
+            RefLogPages.streamRecordPages(state.getLoader(), archive, Long.MIN_VALUE)
+                    .forEach(page -> pages.add(page.toBuilder()
+                            .setRecords(services.writeValue(
+                                    target, state.getLoader().readValue(page.getRecords())))
+                            .build()));
+            records = streamRecentRecords();
+        }
+        return new Copy(appendRecords(services, target, pages, records), firstSequence, getLastSequence());
+    }
+
+    private Stream<RefLogRecord> streamRecentRecords() {
+        return recentCells.stream().map(recent -> readRecord(recent, _ -> {}));
     }
 
     /** A page ends with the record that fills it, so no reader needs memory for two large records. */
-    private RefLogArchive appendRecentPages(
-            StoreServices services, PoolSnapshot target, List<RefLogArchive.Page> pages) {
+    private RefLogArchive appendRecords(
+            StoreServices services, PoolSnapshot target, List<RefLogArchive.Page> pages, Stream<RefLogRecord> records) {
         // Concatenated messages parse as one, with their repeated fields joined.
         ByteString content = ByteString.EMPTY;
         int maxPageBytes = services.runtime().getThreshold(Threshold.REF_LOG_PAGE_BYTES);
         List<Supplier<RefLogArchive.Page>> pageWrites = new ArrayList<>();
-        for (Iterator<RecentCell> remaining = recentCells.iterator(); remaining.hasNext(); ) {
-            RefLogRecord record = readRecord(remaining.next(), _ -> {});
+        for (Iterator<RefLogRecord> remaining = records.iterator(); remaining.hasNext(); ) {
+            RefLogRecord record = remaining.next();
             content = content.concat(
                     RefLogPage.newBuilder().addRecords(record).build().toByteString());
             if (services.runtime().exceeds(Threshold.REF_LOG_PAGE_BYTES, content.size()) || !remaining.hasNext()) {
-                ByteString records = pageWrites.isEmpty() ? mergeSmallPages(pages, content, maxPageBytes) : content;
+                ByteString page = pageWrites.isEmpty() ? mergeSmallPages(pages, content, maxPageBytes) : content;
                 pageWrites.add(() -> RefLogArchive.Page.newBuilder()
                         .setLastSequence(record.getSequence())
-                        .setRecords(services.writeValue(target, records))
+                        .setRecords(services.writeValue(target, page))
                         .build());
                 content = ByteString.EMPTY;
             }

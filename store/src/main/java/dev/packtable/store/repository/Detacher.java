@@ -17,7 +17,6 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RetainedSource;
 import dev.packtable.store.refs.EventMarks;
-import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.RarePath;
@@ -118,19 +117,24 @@ record Detacher(
                 PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));
         var creation = (WriteResult.Applied) services.metadata().write(copyId.pool(), List.of(), cells);
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
-        LostHistoryCopier losses = new LostHistoryCopier(maintenance.getRetention(), runtime);
+        RepositoryCopier copier = new RepositoryCopier(
+                services,
+                new RefCopier(
+                        services,
+                        source,
+                        () -> readCopy(copyId),
+                        pushes.forStoredPacks(),
+                        trailers,
+                        memory.getMaxRefCount(),
+                        progress),
+                new LostHistoryCopier(maintenance.getRetention(), runtime),
+                memory.getMaxRefCount());
         PoolTransaction.run(runtime, "detaching", transaction -> {
             if (transaction.isRetry()) {
                 runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
             }
-            return tryMove(
-                    transaction.isRetry() ? source.refresh() : source,
-                    copyId,
-                    chunkGeneration,
-                    unfenced,
-                    losses,
-                    transaction,
-                    progress);
+            RepositoryState current = transaction.isRetry() ? source.refresh() : source;
+            return copier.tryCopy(current) && tryMove(current, copyId, chunkGeneration, unfenced, copier, transaction);
         });
     }
 
@@ -139,20 +143,9 @@ record Detacher(
             MemberId copyId,
             long chunkGeneration,
             Condition unfenced,
-            LostHistoryCopier losses,
-            PoolTransaction transaction,
-            ProgressListener progress) {
-        RefCopier refs = new RefCopier(
-                services,
-                source,
-                () -> readCopy(copyId),
-                pushes.forStoredPacks(),
-                trailers,
-                memory.getMaxRefCount(),
-                progress);
-        refs.copyRefs();
-        losses.copyLosses(source, refs, memory.getMaxRefCount());
-        RepositoryState copy = refs.getCopy();
+            RepositoryCopier copier,
+            PoolTransaction transaction) {
+        RepositoryState copy = copier.getCopy();
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setCreatedAs(source.getCreatedAs())
                 .setSharedRefs(copy.getRecord().getSharedRefs())
@@ -169,10 +162,12 @@ record Detacher(
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))
                 .put(
                         PoolCell.REF_LOG_ARCHIVE.getKey(copyId.member()),
-                        RefLog.read(source)
-                                .copyTo(services, copy.getLoader().getSnapshot())
-                                .toByteString())
+                        copier.getLogArchive().toByteString())
                 .tryCommit();
+        if (!isCopied) {
+            // The sweep can delete the pages that the archive cell does not name.
+            copier.discardLog();
+        }
         if (isCopied && transaction.tryCommitPausingPushes(createMove(source, copy, chunkGeneration), source.getId())) {
             RequestCancellation.recordCommit();
             return true;

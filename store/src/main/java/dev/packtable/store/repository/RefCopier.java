@@ -27,11 +27,13 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.recovery.RepairClosure;
+import dev.packtable.store.refs.RefChanges;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.DataLossException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -44,29 +46,34 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Gives the copy of a detach the refs of one state of its source, in pushes that fit this process's memory. A history that is
- * too large for one push is copied from its oldest commits on, under temporary refs. Not thread-safe.
+ * Gives the copy of a detach the refs of successive states of its source, in pushes that fit this process's memory. A history that is
+ * too large for one push is copied from its oldest commits on, under temporary refs. After the first state, it costs what has
+ * changed. Not thread-safe.
  */
 final class RefCopier {
 
     private final StoreServices services;
-    private final RepositoryState source;
     private final Supplier<RepositoryState> copyReader;
     private final PushProcessor pushes;
     private final TrailerCache trailers;
     private final int maxRefCount;
     private final ProgressListener progress;
-    private final Graph graph;
     private final String temporaryPrefix;
 
     /** What the temporary refs reach, by the numbers of the source's pool. */
     private final RoaringBitmap stagedObjects = new RoaringBitmap();
 
+    private RepositoryState source;
+    private Graph graph;
     private RepositoryState copy;
+
+    /** The state whose refs the copy has, apart from temporary ones. Null if it may have no such state. */
+    private @Nullable RepositoryState copiedState;
 
     /** Whether the copy reaches all that the source does, so that further pushes are of unreachable objects. */
     private boolean hasAllRefs;
@@ -96,12 +103,31 @@ final class RefCopier {
     }
 
     /** Deletions go first, since a new name may conflict with a deleted one. */
-    void copyRefs() {
+    void copyRefs(RepositoryState newSource) {
+        source = newSource;
+        graph = new Graph(source.getLoader());
+        copy = copyReader.get();
+        hasAllRefs = false;
         RefSet initialRefs = copy.getRefs();
+        RepositoryState previous = copiedState;
+        Stream<String> oldNames = previous == null
+                ? initialRefs.listAll().map(RefEntry::name).filter(name -> !name.startsWith(temporaryPrefix))
+                : RefChanges.streamCandidateNames(previous, source)
+                        .filter(name -> initialRefs.find(name).isPresent());
+        Stream<RefEntry> newRefs = previous == null
+                ? source.getRefs().listAll()
+                : RefChanges.streamCandidateNames(previous, source)
+                        .flatMap(name -> source.getRefs().find(name).stream());
         pushInBatches(Stream.concat(
-                listDeletions(initialRefs.listAll()),
-                source.getRefs().listAll().filter(ref -> !ref.getId().equals(initialRefs.getIdOrZero(ref.name())))));
+                listDeletions(oldNames),
+                newRefs.filter(ref -> !ref.getId().equals(initialRefs.getIdOrZero(ref.name())))));
+        copiedState = source;
         deleteTemporaryRefs();
+    }
+
+    /** Makes the next {@link #copyRefs} compare all refs. */
+    void discardCopiedState() {
+        copiedState = null;
     }
 
     /** Follows {@link #copyRefs}, and stores the history of {@code tips}, which no ref of the source reaches. */
@@ -113,7 +139,7 @@ final class RefCopier {
     }
 
     void deleteTemporaryRefs() {
-        pushInBatches(listDeletions(copy.getRefs().list(temporaryPrefix, "")));
+        pushInBatches(listDeletions(copy.getRefs().list(temporaryPrefix, "").map(RefEntry::name)));
         stagedObjects.clear();
     }
 
@@ -127,11 +153,8 @@ final class RefCopier {
                         .build());
     }
 
-    private Stream<RefEntry> listDeletions(Stream<RefEntry> copiedRefs) {
-        return copiedRefs
-                .map(RefEntry::name)
-                .filter(name -> source.getRefs().find(name).isEmpty())
-                .map(RefEntry::ofDeletion);
+    private Stream<RefEntry> listDeletions(Stream<String> copiedNames) {
+        return copiedNames.filter(name -> source.getRefs().find(name).isEmpty()).map(RefEntry::ofDeletion);
     }
 
     private void pushInBatches(Stream<RefEntry> updates) {
@@ -197,27 +220,14 @@ final class RefCopier {
                         refs.getIdOrZero(update.name()),
                         update.isDeletion() ? ObjectId.zeroId() : update.getId()))
                 .toList();
-        FetchRequest fetch = new FetchRequest(
-                commands.stream()
-                        .filter(command -> !command.isDelete())
-                        .map(RefCommand::newId)
-                        .toList(),
-                Stream.concat(refs.list(temporaryPrefix, ""), refs.listAll())
-                        .map(RefEntry::getId)
-                        .distinct()
-                        .limit(2L * maxRefCount)
-                        .toList(),
-                List.of(),
-                new Deepen.None(),
-                ObjectFilter.NONE,
-                true,
-                true,
-                false);
         PushRequest request = new PushRequest(
                 commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "", Set.of(), /* isImport= */ true);
         try (FileChannel pack = services.scratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            (hasAllRefs ? planUnreachable(updates) : planPack(fetch)).writeTo(output);
+            planPack(updates).writeTo(output);
+            if (updates.stream().anyMatch(update -> !update.name().startsWith(temporaryPrefix))) {
+                copiedState = null;
+            }
             output.flush();
             PushOutcome outcome = pushes.push(copy, copy, request, Channels.newInputStream(pack.position(0)), progress);
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
@@ -233,8 +243,26 @@ final class RefCopier {
         return hasAllRefs ? RoaringBitmap.or(source.getReachable(), stagedObjects) : stagedObjects;
     }
 
-    private PackResponse planUnreachable(List<RefEntry> updates) {
-        RoaringBitmap copied = listCopiedObjects();
+    private PackResponse planPack(List<RefEntry> updates) {
+        if (hasAllRefs) {
+            return planDifference(updates, listCopiedObjects());
+        }
+        RepositoryState previous = copiedState;
+        if (previous != null) {
+            try {
+                // GC may have removed what only the previous state reaches.
+                return planDifference(
+                        updates,
+                        RoaringBitmap.and(
+                                RoaringBitmap.or(previous.getReachable(), stagedObjects), source.getReachable()));
+            } catch (DanglingReferenceException | DataLossException _) {
+                // The updates may not need the damaged history.
+            }
+        }
+        return planFetch(updates);
+    }
+
+    private PackResponse planDifference(List<RefEntry> updates, RoaringBitmap copied) {
         RoaringBitmap objects = copied.clone();
         graph.addReachable(objects, listTargets(updates));
         objects.andNot(copied);
@@ -242,7 +270,24 @@ final class RefCopier {
     }
 
     /** If the source has wrong object numbers, this finds its objects by ID, and ignores the haves. */
-    private PackResponse planPack(FetchRequest fetch) {
+    private PackResponse planFetch(List<RefEntry> updates) {
+        RefSet refs = copy.getRefs();
+        FetchRequest fetch = new FetchRequest(
+                updates.stream()
+                        .filter(update -> !update.isDeletion())
+                        .map(RefEntry::getId)
+                        .toList(),
+                Stream.concat(refs.list(temporaryPrefix, ""), refs.listAll())
+                        .map(RefEntry::getId)
+                        .distinct()
+                        .limit(2L * maxRefCount)
+                        .toList(),
+                List.of(),
+                new Deepen.None(),
+                ObjectFilter.NONE,
+                true,
+                true,
+                false);
         try {
             return new FetchPlanner(services, source, fetch).planPack(trailers);
         } catch (DanglingReferenceException e) {
