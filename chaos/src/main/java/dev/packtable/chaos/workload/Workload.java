@@ -33,6 +33,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration MAX_THINK_TIME = Duration.ofMillis(300);
     private static final Duration MAX_PULL_REQUEST_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration MAX_UNDO_INTERVAL = Duration.ofSeconds(3);
     private static final Duration MAX_CURRENT_TIP_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MAX_BUSY_REPOSITORY_INTERVAL = Duration.ofSeconds(20);
     private static final Duration MAX_BACKUP_INTERVAL = Duration.ofSeconds(90);
@@ -110,7 +111,8 @@ public final class Workload implements AutoCloseable {
                 (_, random) -> new ForkNetworkRound(clients, new Transfers(cluster), random).runRound());
         startClient(
                 clients, MAX_PULL_REQUEST_INTERVAL, (_, random) -> new PullRequestRound(clients, random).runRound());
-        startClient(clients, MAX_THINK_TIME, (_, random) -> new UndoRound(clients, random, this::awaitStop).runRound());
+        startClient(
+                clients, MAX_UNDO_INTERVAL, (_, random) -> new UndoRound(clients, random, this::awaitStop).runRound());
         // Page sizes are log-uniform, so that many pages end between the events of one repository.
         startClient(
                 clients,
