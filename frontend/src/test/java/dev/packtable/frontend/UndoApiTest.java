@@ -11,11 +11,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores of refs and repositories, and who may ask for them. */
+@Tag("both-formats")
 final class UndoApiTest extends FrontendTestBase {
     private static final String DELETED = "/deleted-repositories";
 

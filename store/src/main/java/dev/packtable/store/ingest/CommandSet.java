@@ -27,7 +27,8 @@ import org.eclipse.jgit.lib.Constants;
 
 /** The commands of one push, and which of them are rejected so far. Not thread-safe: each attempt has a copy. */
 final class CommandSet {
-    private static final long STORED_REF_OVERHEAD_BYTES = 40;
+    /** Beside the name and the ID. */
+    private static final long STORED_REF_OVERHEAD_BYTES = 20;
 
     private final PushRequest request;
     private final Map<String, String> rejections = new HashMap<>();
@@ -147,7 +148,9 @@ final class CommandSet {
     private long estimateCreatedBytes() {
         return pending.stream()
                 .filter(RefCommand::isCreate)
-                .mapToLong(command -> STORED_REF_OVERHEAD_BYTES + command.name().length())
+                .mapToLong(command -> STORED_REF_OVERHEAD_BYTES
+                        + command.newId().getLength()
+                        + command.name().length())
                 .sum();
     }
 

@@ -177,7 +177,8 @@ final class PushBatch {
         ChunkWriter chunks = services.chunks().createWriter(chunkWriteId);
         SegmentWriter writer = included.size() == 1
                 ? SegmentBuilder.createWriter(services.metadata(), services.scratch(), loader, chunks, objectCount)
-                : SegmentBuilder.createBatchWriter(services.metadata(), services.scratch(), chunks, objectCount);
+                : SegmentBuilder.createBatchWriter(
+                        services.metadata(), services.scratch(), loader, chunks, objectCount);
         EncodedEntries.appendAll(included.stream().map(push -> push.entries).toList(), writer);
         List<GraphNode> nodes = included.stream()
                 .flatMap(push -> push.nodes.stream())

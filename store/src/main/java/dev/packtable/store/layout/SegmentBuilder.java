@@ -94,8 +94,9 @@ public final class SegmentBuilder {
 
     /** Like {@link #createWriter}, for several pushes. Consecutive batches go to different tablets, since one could not take them all. */
     public static SegmentWriter createBatchWriter(
-            PoolMetadata metadata, ScratchSpace scratch, ChunkWriter chunks, int objectCount) {
+            PoolMetadata metadata, ScratchSpace scratch, ObjectLoader loader, ChunkWriter chunks, int objectCount) {
         SegmentWriter writer = new SegmentWriter(
+                loader.getObjectFormat(),
                 chunks,
                 scratch,
                 objectCount,
@@ -114,6 +115,7 @@ public final class SegmentBuilder {
             int maxObjectCount,
             Threshold embeddedObjectCount) {
         return new SegmentWriter(
+                loader.getObjectFormat(),
                 chunks,
                 scratch,
                 maxObjectCount,

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     private static final int CONTENT_BATCH_SIZE = 1024;
+
+    /** The SHA-256 IDs of the largest push do not fit one buffer. */
+    private static final int IDS_PER_PAGE = 1 << 22;
 
     private static final IntBuffer NO_INTS = IntBuffer.allocate(0);
     private static final long MAX_LARGE_CONTENT_BYTES = 1 << 30;
@@ -64,7 +68,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private IntBuffer objectSizes = NO_INTS;
     private IntBuffer baseKeys = NO_INTS;
     private ByteBuffer types = ByteBuffer.allocate(0);
-    private ByteBuffer ids = ByteBuffer.allocate(0);
+    private ByteBuffer[] idPages = {};
 
     /** Reserves no memory until {@link #allocateEntries} is called. */
     public SpooledPack(StoreServices services, ObjectLoader loader, MemoryBudget memory, long maxEntryCount) {
@@ -135,8 +139,12 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         objectSizes = scratch.allocateInts(capacity);
         baseKeys = scratch.allocateInts(capacity);
         types = scratch.allocateBytes(capacity);
-        ids = scratch.allocateBytes(Math.multiplyExact(capacity, format.getIdLength()))
-                .order(ByteOrder.BIG_ENDIAN);
+        idPages = new ByteBuffer[Math.ceilDiv(capacity, IDS_PER_PAGE)];
+        Arrays.setAll(
+                idPages,
+                page -> scratch.allocateBytes(
+                                Math.min(IDS_PER_PAGE, capacity - page * IDS_PER_PAGE) * format.getIdLength())
+                        .order(ByteOrder.BIG_ENDIAN));
     }
 
     /** Appends an entry, and returns its index. */
@@ -191,13 +199,13 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     public ObjectId getId(int entry) {
         byte[] id = new byte[format.getIdLength()];
-        ids.get(entry * format.getIdLength(), id);
+        idPages[entry / IDS_PER_PAGE].get(getIdOffset(entry), id);
         return ObjectId.fromRaw(id);
     }
 
     /** Returns the first 4 bytes of the ID. */
     public int getIdPrefix(int entry) {
-        return ids.getInt(entry * format.getIdLength());
+        return idPages[entry / IDS_PER_PAGE].getInt(getIdOffset(entry));
     }
 
     public boolean hasId(int entry, ObjectId id) {
@@ -205,7 +213,11 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public void setId(int entry, ObjectId id) {
-        ids.put(entry * format.getIdLength(), id.toByteArray());
+        idPages[entry / IDS_PER_PAGE].put(getIdOffset(entry), id.toByteArray());
+    }
+
+    private int getIdOffset(int entry) {
+        return entry % IDS_PER_PAGE * format.getIdLength();
     }
 
     public void verifyId(int entry, ByteBuffer content) {

@@ -62,7 +62,7 @@ record UnreadChunks(StoreServices services, ObjectLoader loader, List<ChunkSelec
     void appendTo(SegmentWriter writer) {
         forEachLocalIndex(chunks, (chunk, localIndex) -> {
             services.runtime().recordPath(RarePath.CHUNK_REUSED_UNREAD);
-            writer.addStoredChunk((ChunkAddress.Stored) chunk.chunk().data(), localIndex, loader.getObjectFormat());
+            writer.addStoredChunk((ChunkAddress.Stored) chunk.chunk().data(), localIndex);
         });
     }
 

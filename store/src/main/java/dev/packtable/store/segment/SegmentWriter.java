@@ -51,6 +51,7 @@ public final class SegmentWriter {
     private static final int MIN_GROUP_CHUNK_BYTES = 32 << 10;
     private static final int MAX_ENTRY_OVERHEAD_BYTES = EntryHeader.MAX_BYTES + 5 * Integer.BYTES;
 
+    private final ObjectFormat format;
     private final ChunkWriter chunks;
     private final SegmentHeader.Builder header = SegmentHeader.newBuilder();
     private final RecordPage.Builder dataChunk = new RecordPage.Builder();
@@ -75,7 +76,6 @@ public final class SegmentWriter {
     private final @Nullable EntryDirectoryWriter directory;
 
     private final boolean listsAllEntries;
-    private ObjectFormat format = ObjectFormat.SHA_1;
     private int inlineBytes;
     private boolean hasTipTreeObjects;
     private boolean hasTrees;
@@ -90,6 +90,7 @@ public final class SegmentWriter {
      * @param hasDirectory whether to write an {@link EntryDirectory} instead of embedding data in the header
      */
     public SegmentWriter(
+            ObjectFormat format,
             ChunkWriter chunks,
             ScratchSpace scratch,
             int expectedObjectCount,
@@ -112,6 +113,7 @@ public final class SegmentWriter {
         listsAllEntries =
                 directory != null && !runtime.exceeds(Threshold.FULLY_LISTED_OBJECT_COUNT, expectedObjectCount);
         this.scratch = scratch;
+        this.format = format;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
     }
@@ -133,7 +135,6 @@ public final class SegmentWriter {
             finishChunk(List.of());
         }
         addLocation(info, dataChunk.getRowCount());
-        format = info.id().getFormat();
         hasTrees |= type == OBJ_TREE;
         localIndex.writeBytes(info.encode());
         hasTipTreeObjects |= isInTipTree;
@@ -149,8 +150,7 @@ public final class SegmentWriter {
     }
 
     /** Appends a chunk of another write that holds only whole blobs outside of the tip tree. The directory does not list them. */
-    public void addStoredChunk(ChunkAddress.Stored data, byte[] storedIndex, ObjectFormat indexFormat) {
-        format = indexFormat;
+    public void addStoredChunk(ChunkAddress.Stored data, byte[] storedIndex) {
         finishChunk(List.of());
         checkChunkCount();
         for (int entry = 0; entry < storedIndex.length / ObjectInfo.getRowBytes(format); entry++) {

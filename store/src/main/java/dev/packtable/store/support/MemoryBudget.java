@@ -14,7 +14,7 @@ public final class MemoryBudget {
     /** Admission control bounds the pushes of up to this size, so a large push cannot keep them out. */
     private static final int UNRESERVED_BYTES = 320 << 10;
 
-    /** The IDs of more objects do not fit one buffer. */
+    /** Keeps each array of a push within the 2 GiB of one buffer. */
     private static final int MAX_OBJECT_COUNT = 100_000_000;
 
     private static final Duration TIMEOUT = Duration.ofMinutes(1);

@@ -116,6 +116,7 @@ public final class ChunkFuzzTest {
     private static StoredValue writeSegment(InMemoryContentTable table, List<TestObject> objects) {
         ChunkWriter chunkWriter = createChunkStore(table).createWriter(new WriteId(new PoolId(1), 1, 1));
         SegmentWriter writer = new SegmentWriter(
+                ObjectFormat.SHA_1,
                 chunkWriter,
                 SCRATCH,
                 objects.size(),

@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkAddress;
@@ -111,6 +112,7 @@ class SegmentTest {
     private SegmentHeader writeNodes(List<GraphNode> nodes) {
         ChunkWriter chunkWriter = chunks.createWriter(WRITE_ID);
         SegmentHeader header = new SegmentWriter(
+                        ObjectFormat.SHA_1,
                         chunkWriter,
                         new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
                         0,
@@ -142,6 +144,7 @@ class SegmentTest {
     private Segment writeSegment() {
         ChunkWriter chunkWriter = chunks.createWriter(WRITE_ID);
         SegmentWriter writer = new SegmentWriter(
+                ObjectFormat.SHA_1,
                 chunkWriter,
                 new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
                 OBJECT_COUNT,
