@@ -57,16 +57,28 @@ A slow node gave up its leaderships 1.8 to 3.0 s after the fault began. No healt
 In the simulation, where a read takes 1.4 ms and a write 4.8 ms at p99, each fault leaves them under 2.0 and 5.5 ms. That holds for three
 slow nodes of 60 too. With zones 25 ms apart p99 stays within twice the healthy one for a client outside the leader's zone.
 
+## Packet loss
+
+`AppendResender` repeats an append when its commit takes over twice the recent mean, and a follower repeats its request for a read index.
+The simulation delays 2% of the messages to and from the leader's zone by 200 ms. Real loss is still not measured: there, the second copy is behind the lost packet,
+and helps only by making TCP notice the loss.
+
+| p99, ms | Healthy | Loss, before | Client outside that zone | Client inside |
+| --- | --- | --- | --- | --- |
+| Metadata write | 4.8 | 70 to 200 | 30 | 8.2 |
+| Metadata read | 1.4 | 12 | 11 | 11 |
+
+**Twice the healthy p99 is still missed for a single call.** What is left are the clients' least hedge delays, of 10 and 25 ms.
+
+The first version reset MicroRaft's backoff, so that it sent a new append. That has a new flow control number, and MicroRaft sends nothing after an acknowledgement
+that reports no progress. Followers then learned of a commit only with the next heartbeat, which `GroupSplitTest` found. The copy is now the same message.
+
 ## Missed
 
-- **2% packet loss to one zone.** This kernel has no netem, so it was only simulated, as 200 ms of delay for 2% of the messages. No
-  request fails. Reads take 12 ms at p99, which is the hedge delay, and metadata writes of a leader in that zone 70 to 200 ms. MicroRaft has one append in
-  flight per follower, so each follower is stalled a quarter of the time. Real TCP should recover sooner on a busy connection.
 - **A client in the leader's zone that cannot reach it** pays two more round trips between zones for each request, which more than doubles a read.
 - **A slow link between one front end and one leader** is bypassed for only one request in 8.
 
 ## Next steps
 
-1. Measure real packet loss. If writes suffer, resend an append after a few milliseconds, or count late probes per zone and demote a node that sees them from two zones. The latter must not mistake its peers' pauses for its own loss.
-2. Let the client confirm the term with a follower while it reads from the leader. That saves a round trip between zones, but gives up the confirmations that concurrent reads share, so measure CPU under load. Not built.
-3. Repeat the scenarios on many machines. The simulation has one metadata group, so it does not show how a slow node's leaderships spread.
+1. Measure real packet loss, and then try lower hedge delays.
+2. Repeat the scenarios on many machines. The simulation has one metadata group, so it does not show how a slow node's leaderships spread.

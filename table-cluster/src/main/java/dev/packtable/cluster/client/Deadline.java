@@ -14,6 +14,8 @@ final class Deadline {
     private final Duration timeout;
     private final long startNanos;
     private Supplier<UnavailableException> pendingFailure = () -> createFailure("the table", "no response");
+    private Runnable cancelAction = () -> {};
+    private boolean cancelled;
 
     Deadline(Scheduler scheduler, Duration timeout) {
         this.scheduler = scheduler;
@@ -30,7 +32,17 @@ final class Deadline {
     }
 
     boolean isExpired() {
-        return scheduler.hasElapsed(startNanos, timeout);
+        return cancelled || scheduler.hasElapsed(startNanos, timeout);
+    }
+
+    /** Expires now, since the caller has gone. */
+    void cancel() {
+        cancelled = true;
+        cancelAction.run();
+    }
+
+    void setCancelAction(Runnable action) {
+        cancelAction = action;
     }
 
     /** A call gets all the time that is left. Sending it again to a node that is only slow would add to the overload. */

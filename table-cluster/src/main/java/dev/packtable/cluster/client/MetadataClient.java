@@ -35,12 +35,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * The operations of {@link MetadataTable}, asynchronously. Each is called and completes on the scheduler that it is given. The calls of
- * reads and writes run on one shared scheduler, since they wait for each other, and must go on when a caller is interrupted.
+ * reads and writes run on one shared scheduler, since they wait for each other, and a shared call must outlast an interrupted caller.
  */
 public final class MetadataClient {
     private static final int MAX_FINISHED_IDS_PER_WRITE = 64;
@@ -110,18 +109,15 @@ public final class MetadataClient {
 
     /** The result completes on {@code scheduler}. It fails with that of {@code abortFailure} if the client is closed meanwhile. */
     private <T> CompletableFuture<T> runShared(
-            Scheduler scheduler,
-            Supplier<RuntimeException> abortFailure,
-            Function<Deadline, CompletableFuture<T>> operation) {
+            Scheduler scheduler, Supplier<RuntimeException> abortFailure, Supplier<CompletableFuture<T>> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Runnable abort = () -> result.completeExceptionally(abortFailure.get());
         abortActions.add(abort);
         if (closed) {
             result.completeExceptionally(new UnavailableException(CLOSED_MESSAGE));
         } else {
-            Deadline deadline = cluster.startDeadline(sharedScheduler);
             Futures.onCompletion(
-                    Done.asFuture().thenComposeAsync(_ -> operation.apply(deadline), sharedScheduler),
+                    Done.asFuture().thenComposeAsync(_ -> operation.get(), sharedScheduler),
                     result::complete,
                     result::completeExceptionally);
         }
@@ -163,11 +159,11 @@ public final class MetadataClient {
     }
 
     public CompletableFuture<ReadResult> read(Scheduler scheduler, ByteString partition, List<RangeQuery> queries) {
+        Deadline deadline = cluster.startDeadline(sharedScheduler);
         return runShared(
                         scheduler,
                         () -> new UnavailableException(CLOSED_MESSAGE),
-                        deadline ->
-                                cluster.awaitMap(deadline).thenCompose(_ -> reads.read(partition, queries, deadline)))
+                        () -> cluster.awaitMap(deadline).thenCompose(_ -> reads.read(partition, queries, deadline)))
                 .thenApply(answer -> MetadataCodec.decodeResult(answer, queries));
     }
 
@@ -216,10 +212,12 @@ public final class MetadataClient {
                 .setIdempotencyId(idempotencyId);
         boolean usesOutbox =
                 MetadataCodec.streamMutations(mutations, followers).anyMatch(Mutation.PutInOutbox.class::isInstance);
+        Deadline deadline = cluster.startDeadline(sharedScheduler);
+        scheduler.setInterruptAction(() -> sharedScheduler.execute(deadline::cancel));
         return runShared(
                 scheduler,
                 () -> new UnknownOutcomeException(CLOSED_MESSAGE, null),
-                deadline -> openSession(deadline, partition)
+                () -> openSession(deadline, partition)
                         .thenCompose(session ->
                                 session.writeWindow.run(deadline, () -> routeWrite(write, usesOutbox, deadline))));
     }

@@ -50,10 +50,13 @@ final class WriteWindow {
         Scheduler scheduler = deadline.getScheduler();
         // A write that started just before its deadline would cost the leader as much, and end with an unknown outcome.
         Scheduler.Timer timer =
-                scheduler.schedule(deadline.getCallTimeout().multipliedBy(7).dividedBy(8), () -> {
-                    waitingWrites.remove(deadline);
-                    acquired.completeExceptionally(runningWrites.getFirst().createPendingFailure());
-                });
+                scheduler.schedule(deadline.getCallTimeout().multipliedBy(7).dividedBy(8), deadline::cancel);
+        deadline.setCancelAction(() -> {
+            if (waitingWrites.remove(deadline) != null) {
+                timer.cancel();
+                acquired.completeExceptionally(runningWrites.getFirst().createPendingFailure());
+            }
+        });
         waitingWrites.put(deadline, () -> {
             timer.cancel();
             scheduler.execute(() -> acquired.complete(Done.DONE));

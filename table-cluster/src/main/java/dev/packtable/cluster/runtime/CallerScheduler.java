@@ -21,6 +21,7 @@ public final class CallerScheduler implements Scheduler {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<TimedTask> timedTasks = new PriorityQueue<>(4, Comparator.comparingLong(TimedTask::dueNanos));
     private volatile boolean finished;
+    private Runnable interruptAction = () -> {};
 
     private CallerScheduler() {}
 
@@ -49,6 +50,7 @@ public final class CallerScheduler implements Scheduler {
         if (task != null) {
             task.run();
         } else if (Thread.interrupted()) {
+            interruptAction.run();
             throw new InterruptedException();
         } else if (next == null) {
             LockSupport.park(this);
@@ -62,6 +64,11 @@ public final class CallerScheduler implements Scheduler {
     @Override
     public long getNanoTime() {
         return System.nanoTime();
+    }
+
+    @Override
+    public void setInterruptAction(Runnable action) {
+        interruptAction = action;
     }
 
     @Override

@@ -24,6 +24,9 @@ public interface Scheduler extends Executor {
     /** Must be called on this scheduler's thread, unlike {@link #execute}. */
     Timer schedule(Duration delay, Runnable task);
 
+    /** Sets the one action that runs if this scheduler's thread is interrupted, and so drops its tasks. */
+    default void setInterruptAction(Runnable action) {}
+
     /** Runs {@code task} now, and again each {@code period} for as long as this scheduler runs. */
     default void repeat(Duration period, Runnable task) {
         schedule(period, () -> repeat(period, task));

@@ -62,6 +62,19 @@ class MetadataOverloadTest {
     }
 
     @Test
+    void waitingWriteOfAnInterruptedCallerIsNeverSent() {
+        SimulatedClient client = clients.getFirst();
+        List<CompletableFuture<WriteResult>> writes = IntStream.range(0, 200)
+                .mapToObj(_ -> client.startPut("earlier"))
+                .toList();
+        CompletableFuture<WriteResult> interrupted = client.startPut("interrupted");
+        client.process.interruptAction.run();
+        writes.forEach(client::await);
+        assertThat(interrupted.exceptionNow()).isInstanceOf(UnavailableException.class);
+        assertThat(client.getValue()).isEqualTo("earlier");
+    }
+
+    @Test
     void writeThatNeverLeftItsClientFailsAsNotAppliedAndNamesTheCause() {
         SimulatedNode leader = cluster.findLeader(METADATA_GROUP_ID);
         cluster.nodes.forEach(node -> node.process.pause());

@@ -13,6 +13,8 @@ final class SimulatedProcess implements Scheduler {
     /** The share of the time since the start of the simulation that the process reports as CPU time. */
     double cpuShare;
 
+    Runnable interruptAction = () -> {};
+
     private final Simulation simulation;
     private final Queue<Runnable> runnableTasks = new ArrayDeque<>();
     private final List<Runnable> overdueTimers = new ArrayList<>();
@@ -51,6 +53,11 @@ final class SimulatedProcess implements Scheduler {
     @Override
     public long getCpuNanos() {
         return (long) (cpuShare * getNanoTime());
+    }
+
+    @Override
+    public void setInterruptAction(Runnable action) {
+        interruptAction = action;
     }
 
     @Override
