@@ -242,7 +242,10 @@ paths:
         - {name: size, in: query, schema: {type: boolean}}
         - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/Path"
-        - $ref: "#/components/parameters/PageSize"
+        - name: page_size
+          in: query
+          description: Up to 1,000, by default 100. With recursive, up to 100,000, which is also the default.
+          schema: {type: integer, minimum: 1, maximum: 100000}
         - $ref: "#/components/parameters/PageToken"
       responses:
         "200":

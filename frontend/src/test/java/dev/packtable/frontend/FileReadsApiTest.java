@@ -70,7 +70,7 @@ final class FileReadsApiTest extends FrontendTestBase {
 
         for (String revision : List.of("old", "of-tree")) {
             for (String path : List.of("", "a", "z/a.b/")) {
-                for (int pageSize : List.of(7, 1_000)) {
+                for (int pageSize : List.of(7, 100_000)) {
                     String query =
                             "tree?recursive=true&revision=%s&path=%s&page_size=%d".formatted(revision, path, pageSize);
                     assertThat(readAllPages(query, "entries").stream()
@@ -95,6 +95,37 @@ final class FileReadsApiTest extends FrontendTestBase {
                 .assertStatus(404);
         frontend.callApi("GET", APP + "/-/tree?recursive=true&last_commit=true", "")
                 .assertStatus(400);
+        for (String query : List.of("recursive=true&page_size=100001", "page_size=1001")) {
+            frontend.callApi("GET", APP + "/-/tree?" + query, "").assertStatus(400);
+        }
+    }
+
+    /** Each level has enough trees, and the diff enough files, for several slices. The caches start empty. */
+    @Test
+    void readsThousandsOfDirectoriesInParallel() throws Exception {
+        for (String branch : List.of("first", "second")) {
+            for (int i = 0; i < 1_500; i++) {
+                String path = "wide/%d/%d/%s".formatted(i % 300, i, i % 20 == 0 ? branch : "file");
+                files.put(path, new File("100644", ("line " + i + "\n").repeat(9) + branch + "\n"));
+                files.remove("wide/%d/%d/%s".formatted(i % 300, i, branch.equals("second") ? "first" : "second"));
+            }
+            pushFiles(branch);
+        }
+
+        clearCaches();
+        JsonNode listing = read("tree?recursive=true&revision=second&path=wide").getJson();
+        assertThat(listing.findValuesAsText("path"))
+                .hasSize(1_500)
+                .isEqualTo(readScriptBytes("git ls-tree -r --name-only second wide")
+                        .lines()
+                        .toList());
+        assertThat(listing.get("next_page_token").isNull()).isTrue();
+        clearCaches();
+        assertThat(readAllPages("diff?base=first&revision=second&page_size=1000", "files").stream()
+                        .map(change -> getBytes(change, "patch"))
+                        .collect(Collectors.joining()))
+                .contains("rename from wide/")
+                .isEqualTo(readScriptBytes("git diff --full-index first second"));
     }
 
     /** Each search also uses the filters that the earlier ones have cached. */
@@ -194,6 +225,10 @@ final class FileReadsApiTest extends FrontendTestBase {
         }
         assertThat(read("diff?base=old&revision=new&page_size=7").getJson().get("files"))
                 .hasSize(7);
+    }
+
+    private void clearCaches() throws Exception {
+        frontend.send(TestFrontend.ADMIN_TOKEN, "DELETE", "/cache", new byte[0]).assertStatus(204);
     }
 
     private void assertGrepEqualsGit(String pattern, String path, String parameters, String gitOptions)

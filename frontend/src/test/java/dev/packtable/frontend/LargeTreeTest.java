@@ -85,6 +85,13 @@ final class LargeTreeTest extends FrontendTestBase {
                             .findValuesAsText("path"))
                     .containsExactly("0/0/0/0/0/1/0/0/0/README");
         }
+        var files = read("tree?recursive=true").getJson();
+        assertThat(files.get("entries")).hasSize(100_000);
+        assertThat(read("tree?recursive=true&page_size=1&page_token="
+                                + files.get("next_page_token").asText())
+                        .getJson()
+                        .findValuesAsText("path"))
+                .containsExactly("0/0/0/1/0/0/0/0/0/README");
         var page = read("grep?pattern=absent").getJson();
         assertThat(page.get("matches")).isEmpty();
         assertThat(page.get("next_page_token").isTextual()).isTrue();

@@ -2,6 +2,7 @@ package dev.packtable.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.frontend.browse.RepositoryBrowser;
@@ -32,11 +33,11 @@ final class ReadMemoryApiTest extends FrontendTestBase {
     }
 
     @Test
-    void recursiveTreeReservesEachCopyOfALongName() throws Exception {
+    void recursiveTreeEndsPageAtItsSizeOfPaths() throws Exception {
         runScript("""
                 blob=$(git hash-object -w --stdin </dev/null)
-                directory=$(printf '100644 blob %%s\\t%%01000000d\\n' $blob 0 | git mktree)
-                root=$(printf "40000 tree $directory\\t%%s\\n" $(seq 100) | git mktree)
+                directory=$(printf '100644 blob %%s\\t%%0100000d\\n' $blob 0 | git mktree)
+                root=$(printf "40000 tree $directory\\t%%s\\n" $(seq 200) | git mktree)
                 git push -q -o packtable.import %s $(git commit-tree -m long $root):refs/heads/long
                 """.formatted(frontend.getGitUrl()));
 
@@ -44,8 +45,27 @@ final class ReadMemoryApiTest extends FrontendTestBase {
                         .getJson()
                         .get("entries"))
                 .hasSize(2);
-        assertThat(frontend.callApi("GET", APP + "/-/tree?revision=long&recursive=true", "")
-                        .getStatus())
-                .isEqualTo(413);
+        JsonNode page = read("tree?revision=long&recursive=true").getJson();
+        assertThat(page.get("entries")).hasSize(168);
+        assertThat(read("tree?recursive=true&page_token="
+                                + page.get("next_page_token").asText())
+                        .getJson()
+                        .get("entries"))
+                .hasSize(32);
+    }
+
+    /** The stored trees are small, because their long names are equal. */
+    @Test
+    void recursiveTreeReservesALongPath() throws Exception {
+        runScript("""
+                tree=$(git rev-parse main^{tree})
+                for level in $(seq 100); do
+                  tree=$(printf '40000 tree %%s\\t%%01000000d\\n' $tree 0 | git mktree)
+                done
+                git push -q -o packtable.import %s $(git commit-tree -m long $tree):refs/heads/long
+                """.formatted(frontend.getGitUrl()));
+
+        frontend.callApi("GET", APP + "/-/tree?revision=long&recursive=true", "")
+                .assertStatus(413);
     }
 }

@@ -19,8 +19,23 @@ public interface BulkReader {
     /** {@code value} must be immutable. */
     <V> void addToCache(CacheKey<V> key, V value);
 
+    /** Returns how much of {@link GitObject#resolveContent} a request can expect to stay cached until it reads that. */
+    long getMaxPreloadBytes();
+
+    /** Returns how many calls of {@link GitObject#loadBatch} a request may run at once. */
+    int getMaxConcurrentLoadCount();
+
+    /** Loads in one round trip the refs, bitmaps and segment headers, which a cold process would otherwise find one after another. */
+    void loadMetadata();
+
     /** Lets {@link Repository#findObjects} find most objects of the pool's current trees without a round trip. */
     void loadTipTrees();
+
+    /** Like {@link #loadTipTrees}, for the trees alone. */
+    void loadTipTreesWithoutBlobs();
+
+    /** Runs {@code task}, which mostly waits for storage, for the indexes below {@code count} in ascending order, and waits for all. */
+    void forEachIndexOnVirtualThreads(int count, IntConsumer task);
 
     /** Starts {@code task} for the indexes below {@code count} in ascending order, on up to one thread per core, and waits for all. */
     void forEachIndex(int count, IntConsumer task);

@@ -11,4 +11,17 @@ public interface GitObject {
 
     /** Streams the content, in bounded memory. */
     InputStream openStream();
+
+    /** Returns whether a read of the content needs neither storage nor a delta chain. */
+    default boolean isResolved() {
+        return true;
+    }
+
+    /** Loads what is stored of all objects that were found together with this one, with the round trips of the longest delta chain. */
+    default void loadBatch() {}
+
+    /** Resolves the content into the store's cache if it is small enough, and returns the size that it added. */
+    default long resolveContent() {
+        return 0;
+    }
 }

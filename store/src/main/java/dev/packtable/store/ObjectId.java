@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed class ObjectId implements Comparable<ObjectId> {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(ISO_8859_1);
+    private static final VarHandle DIGIT_WORDS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final ObjectId ZERO = new ObjectId(new byte[ObjectFormat.SHA_1.getIdLength()], 0);
 
     private final int word0;
@@ -116,10 +117,7 @@ public sealed class ObjectId implements Comparable<ObjectId> {
     public final void copyTo(byte[] text, int offset) {
         int wordCount = getLength() / Integer.BYTES;
         for (int index = 0; index < wordCount; index++) {
-            int word = getWord(index);
-            for (int digit = 0; digit < 8; digit++) {
-                text[offset + 8 * index + digit] = HEX_DIGITS[(word >>> (28 - 4 * digit)) & 0xf];
-            }
+            DIGIT_WORDS.set(text, offset + Long.BYTES * index, formatWord(getWord(index)));
         }
     }
 
@@ -183,6 +181,17 @@ public sealed class ObjectId implements Comparable<ObjectId> {
     @Override
     public final String toString() {
         return name();
+    }
+
+    /** Returns the 8 hexadecimal digits of {@code word}, one in each byte. */
+    private static long formatWord(int word) {
+        long nibbles = Integer.toUnsignedLong(word);
+        nibbles = (nibbles | (nibbles << 16)) & 0x0000_FFFF_0000_FFFFL;
+        nibbles = (nibbles | (nibbles << 8)) & 0x00FF_00FF_00FF_00FFL;
+        nibbles = (nibbles | (nibbles << 4)) & 0x0F0F_0F0F_0F0F_0F0FL;
+        // Adding 6 carries into the upper half of a byte if its value is 10 or more.
+        long letterFlags = ((nibbles + 0x0606_0606_0606_0606L) >>> 4) & 0x0101_0101_0101_0101L;
+        return nibbles + 0x3030_3030_3030_3030L + letterFlags * ('a' - '0' - 10);
     }
 
     private int getWord(int index) {

@@ -65,6 +65,16 @@ public final class TreeCursor {
         return Arrays.copyOfRange(tree, nameStart, nameEnd);
     }
 
+    /** Returns the offset of the entry's name in the tree. */
+    public int getNameStart() {
+        return nameStart;
+    }
+
+    /** Returns the offset of the NUL byte between the entry's name and its ID. */
+    public int getNameEnd() {
+        return nameEnd;
+    }
+
     public boolean hasName(byte[] name) {
         return Arrays.equals(tree, nameStart, nameEnd, name, 0, name.length);
     }

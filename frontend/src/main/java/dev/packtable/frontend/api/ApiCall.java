@@ -14,6 +14,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RequestMemory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -61,11 +62,24 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         permit.acquireSlot(grant.quarantineId() == null ? workload : Workload.CALLBACK);
     }
 
+    /** Runs {@code task}, a part of this call, on the calling thread. */
+    void runWithCpuPermit(Runnable task) {
+        try {
+            permit.runWithCpuPermit(task::run);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     int getPageSize() {
-        String text = exchange.getQueryParameter("page_size", Integer.toString(DEFAULT_PAGE_SIZE));
+        return getPageSize(DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE);
+    }
+
+    int getPageSize(int defaultSize, int maxSize) {
+        String text = exchange.getQueryParameter("page_size", Integer.toString(defaultSize));
         int pageSize = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
-        if (pageSize < 1 || pageSize > MAX_PAGE_SIZE) {
-            throw new InvalidRequestException("page_size must be from 1 to " + MAX_PAGE_SIZE);
+        if (pageSize < 1 || pageSize > maxSize) {
+            throw new InvalidRequestException("page_size must be from 1 to " + maxSize);
         }
         return pageSize;
     }

@@ -137,6 +137,11 @@ final class BrowseEndpoints {
 
     void getDiff(ApiCall call) throws IOException {
         BrowserPair browsers = openBrowsers(call);
+        browsers.combined().setCpuLimiter(call::runWithCpuPermit);
+        if (!call.exchange().getQueryParameter("base", "").isEmpty()) {
+            // The diff of one commit is mostly small, and then reads less with parts of the segment headers.
+            browsers.target().loadMetadata();
+        }
         CommitPage page = CommitPage.parse(call, browsers, "base");
         ObjectId commit = page.commit().getId();
         List<ObjectId> parentIds = page.commit().getParentIds();
@@ -147,11 +152,13 @@ final class BrowseEndpoints {
         CommitDiff.Options options = new CommitDiff.Options(
                 call.getPathFilter(),
                 isPaged ? MAX_PAGED_DIFF_PATH_COUNT : MAX_DIFF_PATH_COUNT,
+                page.skipCount(),
+                fileCount,
                 call.getFlag("ignore_whitespace"),
                 call.getFlag("patch", /* defaultValue= */ true));
         if (!ConditionalResponses.trySendNotModified(call, commit, requireNonNullElse(base, ObjectId.zeroId()))) {
             CommitDiff diff = new CommitDiff(browsers.combined(), base, commit, options);
-            CommitDiff.Patches patches = diff.readPatches(page.skipCount(), fileCount);
+            CommitDiff.Patches patches = diff.readPatches();
             Iterator<FileChangeJson> files = Stream.generate(() -> patches)
                     .takeWhile(Iterator::hasNext)
                     .map(remaining -> FileChangeJson.from(remaining.next(), options.needsText(), browsers.combined()))

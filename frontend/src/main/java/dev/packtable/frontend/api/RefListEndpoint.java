@@ -65,6 +65,9 @@ final class RefListEndpoint {
     private void sendRefs(ApiCall call, boolean isByDate) throws IOException {
         RepositoryBrowser browser =
                 new RepositoryBrowser(access.openReadable(call.grant(), call.getRepositoryName()), call.grant());
+        if (isByDate) {
+            browser.loadMetadata();
+        }
         String prefix = call.exchange().getQueryParameter("prefix", "");
         Page<Ref> page = isByDate
                 ? listByDate(call, browser, prefix)

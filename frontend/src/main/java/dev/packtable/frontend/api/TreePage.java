@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A position in a listing of one commit or tree. Its token names that, so later pages are unaffected when a branch moves.
@@ -30,8 +31,12 @@ record TreePage(ObjectId revisionId, TreeEntry root, String position) {
 
     <T> void sendItems(ApiCall call, String itemsField, ListingPage<T> listing, Function<T, Object> convertItem)
             throws IOException {
-        String position = listing.nextPosition();
-        String token = position == null ? null : Page.encodeToken(revisionId.name() + ":" + position);
-        call.sendJson(new Page<>(listing.items(), token).toJson(itemsField, convertItem));
+        call.sendJson(new Page<>(listing.items(), formatToken(listing.nextPosition())).toJson(itemsField, convertItem));
+    }
+
+    /** Returns null if {@code nextPosition} is null. */
+    @Nullable
+    String formatToken(@Nullable String nextPosition) {
+        return nextPosition == null ? null : Page.encodeToken(revisionId.name() + ":" + nextPosition);
     }
 }

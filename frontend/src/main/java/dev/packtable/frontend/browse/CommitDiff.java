@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 public final class CommitDiff {
-    /** {@code maxPathCount} limits the changed files and directories. */
-    public record Options(String path, int maxPathCount, boolean ignoresWhitespace, boolean needsText) {}
+    /** {@code maxPathCount} limits the changed files and directories. The page has up to {@code pageSize} files from the index {@code start}. */
+    public record Options(
+            String path, int maxPathCount, int start, int pageSize, boolean ignoresWhitespace, boolean needsText) {}
 
     private record ChangesKey(TreeEntry oldRoot, TreeEntry newRoot, String path, int maxPathCount)
             implements BulkReader.CacheKey<TreeDiff> {
@@ -33,10 +34,12 @@ public final class CommitDiff {
     private final StoreObjectReader reader;
     private final PatchFormatter formatter;
     private final TreeDiff diff;
+    private final Options options;
 
     /** Compares {@code commit} with {@code base}, or with an empty tree if {@code base} is null. */
     public CommitDiff(RepositoryBrowser browser, @Nullable ObjectId base, ObjectId commit, Options options)
             throws IOException {
+        this.options = options;
         reader = browser.getReader();
         formatter = new PatchFormatter(reader, options.ignoresWhitespace(), options.needsText());
         ChangesKey key = new ChangesKey(
@@ -47,7 +50,12 @@ public final class CommitDiff {
         TreeDiff changes = browser.getBulkReader().findCached(key);
         if (changes == null) {
             TreeDiff paths = TreeDiff.compute(reader, key.oldRoot(), key.newRoot(), key.path(), key.maxPathCount());
-            changes = new TreeDiff(Renames.detectRenames(reader, paths.changes()), paths.isTruncated());
+            // Renames shift the indexes, so this is only most of the page.
+            List<PathChange> page = paths.changes().stream()
+                    .skip(options.start())
+                    .limit(options.pageSize())
+                    .toList();
+            changes = new TreeDiff(Renames.detectRenames(reader, paths.changes(), page), paths.isTruncated());
             browser.getBulkReader().addToCache(key, changes);
         }
         diff = changes;
@@ -57,9 +65,8 @@ public final class CommitDiff {
         return diff.isTruncated();
     }
 
-    /** Returns up to {@code limit} patches, from the file with the index {@code start}. */
-    public Patches readPatches(int start, int limit) {
-        return new Patches(start, limit);
+    public Patches readPatches() {
+        return new Patches(options.start(), options.pageSize());
     }
 
     /** Computes each patch as it is consumed, so that only one is in memory. */
@@ -81,7 +88,7 @@ public final class CommitDiff {
             while (nextPatch == null && returnedCount < limit && index < changes.size()) {
                 if (index >= prefetchedEnd) {
                     prefetchedEnd = Math.min(changes.size(), index + limit);
-                    reader.prefetchObjects(changes.subList(index, prefetchedEnd).stream()
+                    reader.preloadObjects(changes.subList(index, prefetchedEnd).stream()
                             .flatMap(PathChange::streamEntries)
                             .filter(TreeEntry::isBlob)
                             .map(TreeEntry::id));

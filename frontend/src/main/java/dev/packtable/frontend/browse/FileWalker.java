@@ -1,19 +1,17 @@
 package dev.packtable.frontend.browse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
-import dev.packtable.store.BulkReader;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,59 +25,58 @@ final class FileWalker {
     /** The default of git's {@code core.maxTreeDepth}. */
     private static final int MAX_DEPTH = 2_048;
 
-    private static final int MAX_BATCH_TREE_COUNT = 2_048;
-    private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final int MAX_READ_AHEAD_STEP_COUNT = 32_768;
     private static final int TREES_BEFORE_TIP_INDEX = 32;
-    private static final int HEAP_BYTES_PER_TREE_BYTE = 6;
+
+    /** Files refer to their trees, so {@link #readFiles} returns once it has entered trees of this size. */
+    private static final int MAX_RETAINED_BYTES = 2 << 20;
 
     /** An open directory. {@code totalBytes} includes the enclosing frames. */
     private record Frame(
             @Nullable Frame parent, @Nullable TreeNode directory, ParsedTree tree, int depth, long totalBytes) {}
 
-    private record ParsedTree(List<Map.Entry<String, TreeEntry>> entries, int sizeBytes) {}
-
-    private record TreeKey(ObjectId id) implements BulkReader.CacheKey<ParsedTree> {
-        @Override
-        public int getSizeBytes(ParsedTree value) {
-            return value.sizeBytes();
-        }
-    }
-
-    private final StoreObjectReader reader;
-    private final BulkReader bulkReader;
+    private final RepositoryBrowser browser;
+    private final TreeBatch trees;
     private final boolean isWholeTree;
     private final Cursor cursor;
-
-    /** The last batch, which the cache may have evicted. */
-    private final Map<ObjectId, ParsedTree> batchTrees = new HashMap<>();
-
+    private boolean hasTipTrees;
     private int readAheadStepCount;
     private int stepCount;
 
     /** {@code entry} is at {@code path}. {@code position} is empty, or an earlier result of {@link #getPosition}. */
     FileWalker(RepositoryBrowser browser, String path, TreeEntry entry, String position) {
-        reader = browser.getReader();
-        bulkReader = browser.getBulkReader();
+        this.browser = browser;
+        trees = new TreeBatch(browser);
         isWholeTree = path.isEmpty();
-        ParsedTree root = new ParsedTree(entry.isAbsent() ? List.of() : List.of(Map.entry(path, entry)), 0);
-        cursor = new Cursor(new Frame(null, null, root, 0, 0), 0);
+        cursor = new Cursor(new Frame(null, null, ParsedTree.ofEntry(path.getBytes(ISO_8859_1), entry), 0, 0), 0);
         if (!position.isEmpty()) {
             seekTo(position.split("\\.", -1));
         }
     }
 
-    /** Returns the next {@code limit} files, or fewer if the walk ends or pauses. */
-    List<TreeNode> readFiles(int limit) {
+    /** Returns up to {@code limit} more files. The caller expects to need {@code expectedCount}, those of later calls included. */
+    List<TreeNode> readFiles(int limit, int expectedCount) {
         RequestCancellation.checkCancelled();
-        readAheadStepCount = 2 * limit;
-        List<TreeNode> files = new ArrayList<>();
-        while (files.size() < limit && cursor.hasEntry() && stepCount++ < MAX_STEP_COUNT) {
-            TreeNode node = cursor.advance(this::readTree);
-            if (!node.entry().isTree()) {
-                files.add(node);
+        readAheadStepCount = Math.min(MAX_READ_AHEAD_STEP_COUNT, 2 * expectedCount);
+        List<TreeNode> files = new ArrayList<>(limit);
+        long startBytes = cursor.frame.totalBytes();
+        long enteredBytes = 0;
+        while (files.size() < limit && enteredBytes < MAX_RETAINED_BYTES && canContinue()) {
+            stepCount++;
+            if (cursor.isAtTree()) {
+                enteredBytes += enterTree().getSizeBytes();
+                browser.getReader().reserveWorkingMemory(startBytes + enteredBytes);
+            } else {
+                files.add(cursor.getNode());
+                cursor.index++;
             }
         }
         return files;
+    }
+
+    /** Returns false if the walk has ended, or has paused for this page. */
+    boolean canContinue() {
+        return stepCount < MAX_STEP_COUNT && cursor.hasEntry();
     }
 
     /** Returns where the walk continues, or null if it has ended. */
@@ -92,69 +89,52 @@ final class FileWalker {
         for (int level = 0; level < indexes.length; level++) {
             boolean isLast = level == indexes.length - 1;
             cursor.index = indexes[level].matches("[0-9]{1,9}") ? Integer.parseInt(indexes[level]) : Integer.MAX_VALUE;
-            if (cursor.index >= cursor.frame.tree().entries().size()
-                    || !(isLast || cursor.getNode().entry().isTree())) {
+            if (cursor.index >= cursor.frame.tree().getEntryCount() || !(isLast || cursor.isAtTree())) {
                 throw new InvalidRequestException("page_token belongs to another path");
             }
             if (!isLast) {
-                cursor.advance(this::readTree);
+                enterTree();
+                browser.getReader().reserveWorkingMemory(cursor.frame.totalBytes());
             }
         }
     }
 
-    private @Nullable ParsedTree findTree(ObjectId id) {
-        ParsedTree tree = batchTrees.get(id);
-        return tree != null ? tree : bulkReader.findCached(new TreeKey(id));
-    }
-
-    private ParsedTree readTree(ObjectId id) {
+    private ParsedTree enterTree() {
         if (cursor.frame.depth() > MAX_DEPTH) {
             throw new ProblemException(
                     Problem.CONTENT_TOO_LARGE, "the tree exceeds the limit of " + MAX_DEPTH + " levels");
         }
-        ParsedTree tree = findTree(id);
-        if (tree != null) {
-            return tree;
+        ParsedTree tree = trees.findTree(cursor.getId());
+        if (tree == null) {
+            List<ObjectId> ids = listMissingTrees();
+            if (!hasTipTrees && (isWholeTree || ids.size() >= TREES_BEFORE_TIP_INDEX)) {
+                browser.getBulkReader().loadTipTreesWithoutBlobs();
+                hasTipTrees = true;
+            }
+            tree = trees.readTrees(ids, readAheadStepCount);
         }
-        Set<ObjectId> ids = listMissingTrees(id);
-        if (isWholeTree || ids.size() >= TREES_BEFORE_TIP_INDEX) {
-            bulkReader.loadTipTrees();
-        }
-        reader.prefetchObjects(ids.stream());
-        batchTrees.clear();
-        tree = parseTree(id, 0);
-        long batchBytes = tree.sizeBytes();
-        for (ObjectId next : ids) {
-            if (!batchTrees.containsKey(next) && batchBytes < MAX_BATCH_BYTES) {
-                batchBytes += parseTree(next, batchBytes).sizeBytes();
+        cursor.enterTree(tree);
+        return tree;
+    }
+
+    /** Returns the tree at the cursor, and the missing ones that follow. */
+    private List<ObjectId> listMissingTrees() {
+        Set<ObjectId> ids = new LinkedHashSet<>(List.of(cursor.getId()));
+        Cursor ahead = new Cursor(cursor.frame, cursor.index + 1);
+        for (int i = 0;
+                i < readAheadStepCount && ids.size() < TreeBatch.MAX_LEVEL_TREE_COUNT && ahead.hasEntry();
+                i++) {
+            ParsedTree tree = ahead.isAtTree() ? trees.findTree(ahead.getId()) : null;
+            if (tree != null) {
+                ahead.enterTree(tree);
+            } else {
+                if (ahead.isAtTree()) {
+                    ids.add(ahead.getId());
+                }
+                ahead.index++;
             }
         }
-        return tree;
-    }
-
-    private Set<ObjectId> listMissingTrees(ObjectId first) {
-        Set<ObjectId> ids = new LinkedHashSet<>(List.of(first));
-        Cursor ahead = new Cursor(cursor.frame, cursor.index);
-        for (int i = 0; i < readAheadStepCount && ids.size() < MAX_BATCH_TREE_COUNT && ahead.hasEntry(); i++) {
-            ahead.advance(id -> {
-                ParsedTree tree = findTree(id);
-                if (tree == null) {
-                    ids.add(id);
-                }
-                return tree;
-            });
-        }
-        return ids;
-    }
-
-    private ParsedTree parseTree(ObjectId id, long batchBytes) {
-        long sizeBytes = HEAP_BYTES_PER_TREE_BYTE * reader.getObject(id).getSize();
-        reader.reserveWorkingMemory(cursor.frame.totalBytes() + batchBytes + sizeBytes);
-        ParsedTree tree = new ParsedTree(
-                new TreeReader(reader).streamEntries(TreeEntry.ofTree(id)).toList(), Math.toIntExact(sizeBytes));
-        batchTrees.put(id, tree);
-        bulkReader.addToCache(new TreeKey(id), tree);
-        return tree;
+        return List.copyOf(ids);
     }
 
     /** The next entry of a depth-first walk. */
@@ -169,7 +149,7 @@ final class FileWalker {
 
         /** Leaves the directories that have ended. */
         boolean hasEntry() {
-            while (index == frame.tree().entries().size()) {
+            while (index == frame.tree().getEntryCount()) {
                 Frame parent = frame.parent();
                 TreeNode directory = frame.directory();
                 if (parent == null || directory == null) {
@@ -181,23 +161,22 @@ final class FileWalker {
             return true;
         }
 
-        TreeNode getNode() {
-            Map.Entry<String, TreeEntry> entry = frame.tree().entries().get(index);
-            return new TreeNode(frame.directory(), index, entry.getKey(), entry.getValue());
+        boolean isAtTree() {
+            return frame.tree().isTree(index);
         }
 
-        /** Returns the entry. If it is a directory, the cursor enters it, unless {@code treeReader} returns null. */
-        TreeNode advance(Function<ObjectId, @Nullable ParsedTree> treeReader) {
-            TreeNode node = getNode();
-            ParsedTree tree =
-                    node.entry().isTree() ? treeReader.apply(node.entry().id()) : null;
-            if (tree == null) {
-                index++;
-            } else {
-                frame = new Frame(frame, node, tree, frame.depth() + 1, frame.totalBytes() + tree.sizeBytes());
-                index = 0;
-            }
-            return node;
+        ObjectId getId() {
+            return frame.tree().getId(index);
+        }
+
+        TreeNode getNode() {
+            return new TreeNode(frame.directory(), frame.tree(), index, frame.depth());
+        }
+
+        /** {@code tree} is the content of the current entry. */
+        void enterTree(ParsedTree tree) {
+            frame = new Frame(frame, getNode(), tree, frame.depth() + 1, frame.totalBytes() + tree.getSizeBytes());
+            index = 0;
         }
     }
 }

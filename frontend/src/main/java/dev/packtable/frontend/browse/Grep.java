@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.packtable.store.BulkReader;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.ObjectId;
-import dev.packtable.store.RequestCpu;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +52,6 @@ public final class Grep {
     private final RepositoryBrowser browser;
     private final BulkReader bulkReader;
     private final GrepPattern pattern;
-    private final Executor cpuLimiter;
     private final int pageSize;
     private final AtomicInteger foundCount = new AtomicInteger();
     private final AtomicLong foundBytes = new AtomicLong();
@@ -62,11 +59,9 @@ public final class Grep {
     private final List<Match> page = new ArrayList<>();
     private long pageBytes;
 
-    /** {@code cpuLimiter} runs a task on the calling thread, with a CPU permit. */
-    public Grep(RepositoryBrowser browser, GrepPattern pattern, Executor cpuLimiter, int pageSize) {
+    public Grep(RepositoryBrowser browser, GrepPattern pattern, int pageSize) {
         this.browser = browser;
         this.pattern = pattern;
-        this.cpuLimiter = cpuLimiter;
         this.pageSize = pageSize;
         bulkReader = browser.getBulkReader();
     }
@@ -82,7 +77,7 @@ public final class Grep {
         for (int batchSize = FIRST_BATCH_FILE_COUNT;
                 ;
                 batchSize = Math.min(MAX_BATCH_FILE_COUNT, GROWTH_FACTOR * batchSize)) {
-            List<TreeNode> files = walker.readFiles(batchSize);
+            List<TreeNode> files = walker.readFiles(batchSize, batchSize);
             firstFile = firstFile == null && !files.isEmpty() ? files.getFirst() : firstFile;
             RequestMemory.reserveMemory((long) FILE_OVERHEAD_BYTES * files.size());
             for (SliceResult slice : searchBatch(selectCandidates(files), firstFile, firstLineNumber)) {
@@ -92,7 +87,7 @@ public final class Grep {
                 }
             }
             RequestMemory.releaseMemory((long) FILE_OVERHEAD_BYTES * files.size());
-            if (files.size() < batchSize || exceedsSearchLimit()) {
+            if (!walker.canContinue() || exceedsSearchLimit()) {
                 return new ListingPage<>(page, walker.getPosition());
             }
         }
@@ -102,9 +97,9 @@ public final class Grep {
     private List<Candidate> selectCandidates(List<TreeNode> files) {
         List<Candidate> candidates = new ArrayList<>();
         for (TreeNode file : files) {
-            if (file.entry().isRegularFile()) {
-                NgramFilter filter =
-                        bulkReader.findCached(new NgramFilter.Key(file.entry().id()));
+            if (file.getEntry().isRegularFile()) {
+                NgramFilter filter = bulkReader.findCached(
+                        new NgramFilter.Key(file.getEntry().id()));
                 if (filter == null || pattern.mightMatch(filter)) {
                     candidates.add(new Candidate(file, filter != null));
                 }
@@ -120,25 +115,21 @@ public final class Grep {
         }
         Map<ObjectId, GitObject> blobs = browser.getReader()
                 .findObjects(candidates.stream()
-                        .map(candidate -> candidate.file().entry().id())
+                        .map(candidate -> candidate.file().getEntry().id())
                         .toList());
         SliceResult[] results = new SliceResult[Math.ceilDiv(candidates.size(), SLICE_FILE_COUNT)];
-        // Each worker takes a permit of its own.
-        return RequestCpu.callWithoutCpuPermit(() -> {
-            bulkReader.forEachIndex(results.length, index -> {
-                int start = index * SLICE_FILE_COUNT;
-                List<Candidate> slice =
-                        candidates.subList(start, Math.min(candidates.size(), start + SLICE_FILE_COUNT));
-                // The slices before this one have started, so they have what fills the page.
-                if (index > 0 && (isFull(foundCount.get(), foundBytes.get()) || exceedsSearchLimit())) {
-                    results[index] =
-                            new SliceResult(List.of(), slice.getFirst().file().getPosition());
-                } else {
-                    cpuLimiter.execute(() -> results[index] = searchSlice(slice, blobs, firstFile, firstLineNumber));
-                }
-            });
-            return List.of(results);
+        browser.getWorkers().forEachIndex(results.length, index -> {
+            int start = index * SLICE_FILE_COUNT;
+            List<Candidate> slice = candidates.subList(start, Math.min(candidates.size(), start + SLICE_FILE_COUNT));
+            // The slices before this one have started, so they have what fills the page.
+            if (index > 0 && (isFull(foundCount.get(), foundBytes.get()) || exceedsSearchLimit())) {
+                results[index] =
+                        new SliceResult(List.of(), slice.getFirst().file().getPosition());
+                return null;
+            }
+            return () -> results[index] = searchSlice(slice, blobs, firstFile, firstLineNumber);
         });
+        return List.of(results);
     }
 
     @SuppressWarnings("ReferenceEquality") // firstFile is one node of this walk
@@ -151,7 +142,7 @@ public final class Grep {
             if (exceedsSearchLimit() && candidate != slice.getFirst()) {
                 return new SliceResult(matches, file.getPosition());
             }
-            GitObject blob = requireNonNull(blobs.get(file.entry().id()), "a file's blob is missing; run verify");
+            GitObject blob = requireNonNull(blobs.get(file.getEntry().id()), "a file's blob is missing; run verify");
             BlobSearch search = new BlobSearch(pattern, blob, /* buildsFilter= */ !candidate.hasFilter());
             boolean isComplete = search.forEachMatch(file == firstFile ? firstLineNumber : 1, (lineNumber, line) -> {
                 Match match = new Match(file.getPath(), lineNumber, line);
@@ -168,7 +159,7 @@ public final class Grep {
             searchedBytes.addAndGet(search.getReadBytes());
             search.getFilter()
                     .ifPresent(filter -> bulkReader.addToCache(
-                            new NgramFilter.Key(file.entry().id()), filter));
+                            new NgramFilter.Key(file.getEntry().id()), filter));
         }
         return new SliceResult(matches, null);
     }

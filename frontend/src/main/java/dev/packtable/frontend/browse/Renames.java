@@ -68,13 +68,23 @@ final class Renames {
 
     /** Returns {@code changes} with the renames of {@code git diff}. */
     static List<PathChange> detectRenames(StoreObjectReader reader, List<PathChange> changes) throws IOException {
+        return detectRenames(reader, changes, List.of());
+    }
+
+    /** The caller reads the files of {@code nextChanges} afterwards, so they share the round trips of the compared files. */
+    static List<PathChange> detectRenames(
+            StoreObjectReader reader, List<PathChange> changes, List<PathChange> nextChanges) throws IOException {
         Renames renames =
                 new Renames(reader, new SimilarityScorer(reader, (_, blob) -> LineDiffer.isBinary(blob)), _ -> true);
-        renames.pairFiles(changes);
+        renames.pairFiles(changes, nextChanges);
         return renames.applyRenames(changes);
     }
 
     void pairFiles(List<PathChange> changes) throws IOException {
+        pairFiles(changes, List.of());
+    }
+
+    private void pairFiles(List<PathChange> changes, List<PathChange> nextChanges) throws IOException {
         changes.stream().filter(PathChange::isDeletion).forEach(deletions::add);
         changes.stream().filter(PathChange::isAddition).forEach(additions::add);
         var deletionsByContent = groupBy(deletions, deletion -> clearExecutableBit(deletion.oldEntry()));
@@ -85,7 +95,8 @@ final class Renames {
         if (sources.isEmpty() || additions.isEmpty()) {
             return;
         }
-        reader.prefetchObjects(Stream.concat(sources.stream(), additions.stream())
+        reader.preloadObjects(Stream.of(sources, additions, nextChanges)
+                .flatMap(Collection::stream)
                 .flatMap(PathChange::streamEntries)
                 .filter(TreeEntry::isRegularFile)
                 .map(TreeEntry::id));

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.browse;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -22,13 +21,13 @@ import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +43,7 @@ public final class RepositoryBrowser {
     private final History history;
 
     private final BulkReader bulkReader;
+    private Workers workers;
 
     /** The reader reserves memory for one decoded copy of a commit, however often a response has it. */
     private final Map<ObjectId, CommitInfo> commitInfos = new HashMap<>();
@@ -63,8 +63,19 @@ public final class RepositoryBrowser {
                         ? List.of(repository)
                         : List.of(repository, source));
         trees = new TreeReader(reader);
-
         bulkReader = repository.openBulkReader();
+        workers = new Workers(bulkReader, Runnable::run);
+    }
+
+    /** Sets what runs a task of a parallel read on the calling thread, with a CPU permit. */
+    public void setCpuLimiter(Executor cpuLimiter) {
+        workers = new Workers(bulkReader, cpuLimiter);
+        reader.setWorkers(workers);
+    }
+
+    /** Saves a cold front end round trips, before a request that reads many objects. */
+    public void loadMetadata() {
+        bulkReader.loadMetadata();
     }
 
     /** Returns a browser that also reads the objects of {@code source}, which must be in the same pool. */
@@ -127,32 +138,6 @@ public final class RepositoryBrowser {
         return entries.size() > pageSize
                 ? new ListingPage<>(entries.subList(0, pageSize), Integer.toString(skipCount + pageSize))
                 : new ListingPage<>(entries, null);
-    }
-
-    /** Like {@link #listDirectory}, for the entries of {@code git ls-tree -r} by path. */
-    @SuppressWarnings("ReferenceEquality") // the files of a directory share its node
-    public ListingPage<Map.Entry<String, TreeEntry>> listFiles(
-            TreeEntry root, String path, String position, int pageSize) {
-        FileWalker walker = new FileWalker(this, path, resolveTree(root, path), position);
-        List<TreeNode> files = walker.readFiles(pageSize + 1);
-        List<Map.Entry<String, TreeEntry>> entries = new ArrayList<>();
-        TreeNode directory = null;
-        String prefix = "";
-        long pathBytes = 0;
-        for (TreeNode file : files.subList(0, Math.min(files.size(), pageSize))) {
-            if (file.parent() != directory) {
-                directory = requireNonNull(file.parent());
-                prefix = TreePaths.joinPath(directory.getPath(), "");
-            }
-            // The paths of a page can be too long for the heap.
-            pathBytes += TreeReader.PATH_OVERHEAD_BYTES
-                    + prefix.length()
-                    + file.name().length();
-            reader.reserveWorkingMemory(pathBytes);
-            entries.add(Map.entry(prefix + file.name(), file.entry()));
-        }
-        return new ListingPage<>(
-                entries, files.size() > pageSize ? files.getLast().getPosition() : walker.getPosition());
     }
 
     /** Returns the entry at each of {@code paths} below the root with the same index, with one batch for each level. */
@@ -218,6 +203,10 @@ public final class RepositoryBrowser {
         return bulkReader;
     }
 
+    Workers getWorkers() {
+        return workers;
+    }
+
     StoreObjectReader getReader() {
         return reader;
     }
@@ -258,7 +247,7 @@ public final class RepositoryBrowser {
                         .or(() -> findId(revision, type -> type == OBJ_COMMIT || type == OBJ_TAG));
     }
 
-    private TreeEntry resolveTree(TreeEntry root, String path) {
+    TreeEntry resolveTree(TreeEntry root, String path) {
         TreeEntry tree = trees.findEntry(root, path);
         if (!tree.isTree()) {
             throw createNotFound(tree.isAbsent() ? "path" : "tree", path);

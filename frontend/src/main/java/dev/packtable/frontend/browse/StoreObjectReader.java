@@ -15,13 +15,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.eclipse.jgit.lib.Constants;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the objects that some repositories reach, for one request. Holds no resources. Not thread-safe. */
 final class StoreObjectReader {
     private static final int MAX_BATCH_SIZE = 25_000;
     private static final int MIN_KNOWN_OBJECT_LIMIT = 4_000;
+    private static final int MIN_SLICE_SIZE = 16;
+    private static final int MAX_SLICE_SIZE = 64;
+    private static final int PREFERRED_SLICE_COUNT = 8;
+    private static final int TREES_BEFORE_TIP_INDEX = 32;
     private static final long KNOWN_OBJECT_BYTES = 200;
     private static final long OBJECT_OVERHEAD_BYTES = 300;
 
@@ -31,6 +39,8 @@ final class StoreObjectReader {
     private int knownObjectLimit = MIN_KNOWN_OBJECT_LIMIT;
     private int reservedObjectCount;
     private long workingBytes;
+    private boolean hasTipTrees;
+    private @Nullable Workers workers;
 
     StoreObjectReader(List<Repository> repositories) {
         this.repositories = repositories;
@@ -42,6 +52,11 @@ final class StoreObjectReader {
 
     /** Looks up objects that are about to be opened, which saves a storage round trip for each. */
     void prefetchObjects(Stream<ObjectId> ids) {
+        knownObjects.putAll(findObjects(reserveBatch(ids)));
+    }
+
+    /** Returns those of {@code ids} that need a lookup, and reserves memory for them. */
+    private List<ObjectId> reserveBatch(Stream<ObjectId> ids) {
         if (knownObjects.size() > knownObjectLimit) {
             knownObjects.clear();
         }
@@ -58,7 +73,48 @@ final class StoreObjectReader {
             RequestMemory.reserveMemory(KNOWN_OBJECT_BYTES * (objectCount - reservedObjectCount));
             reservedObjectCount = objectCount;
         }
-        knownObjects.putAll(findObjects(batch));
+        return batch;
+    }
+
+    /** Without workers, {@link #preloadObjects} only looks objects up. */
+    void setWorkers(Workers workers) {
+        this.workers = workers;
+    }
+
+    /** Like {@link #prefetchObjects}, and also resolves their contents into the store's cache, in parallel. */
+    void preloadObjects(Stream<ObjectId> ids) {
+        List<ObjectId> batch = reserveBatch(ids);
+        Workers parallel = workers;
+        if (parallel == null || batch.size() <= MIN_SLICE_SIZE) {
+            knownObjects.putAll(findObjects(batch));
+            return;
+        }
+        Map<ObjectId, GitObject> found = new ConcurrentHashMap<>(batch.size());
+        AtomicLong remainingBytes = new AtomicLong(parallel.bulkReader().getMaxPreloadBytes());
+        int sliceSize = Math.clamp(Math.ceilDiv(batch.size(), PREFERRED_SLICE_COUNT), MIN_SLICE_SIZE, MAX_SLICE_SIZE);
+        parallel.forEachSlice(batch, sliceSize, slice -> {
+            Map<ObjectId, GitObject> objects = findObjects(slice);
+            found.putAll(objects);
+            List<GitObject> unresolved = objects.values().stream()
+                    .filter(object -> !object.isResolved())
+                    .toList();
+            if (unresolved.isEmpty() || remainingBytes.get() <= 0) {
+                return null;
+            }
+            parallel.loadObjects(unresolved);
+            return () -> unresolved.stream()
+                    .takeWhile(_ -> remainingBytes.get() > 0)
+                    .forEach(object -> remainingBytes.addAndGet(-object.resolveContent()));
+        });
+        knownObjects.putAll(found);
+    }
+
+    /** Prepares to read {@code treeCount} trees, many of which are probably in the pool's current trees. */
+    void prepareTreeReads(int treeCount) {
+        if (workers != null && treeCount >= TREES_BEFORE_TIP_INDEX && !hasTipTrees) {
+            hasTipTrees = true;
+            workers.bulkReader().loadTipTreesWithoutBlobs();
+        }
     }
 
     Optional<GitObject> findObject(ObjectId id) {
@@ -66,6 +122,7 @@ final class StoreObjectReader {
         return Optional.ofNullable(createdObjects.getOrDefault(id, knownObjects.get(id)));
     }
 
+    /** Thread-safe. */
     Map<ObjectId, GitObject> findObjects(List<ObjectId> ids) {
         RequestCancellation.checkCancelled();
         Map<ObjectId, GitObject> found = new HashMap<>();
@@ -133,7 +190,9 @@ final class StoreObjectReader {
 
     private static byte[] readBytes(GitObject object) {
         try (InputStream content = object.openStream()) {
-            return content.readAllBytes();
+            byte[] bytes = new byte[Math.toIntExact(object.getSize())];
+            IOUtils.readFully(content, bytes);
+            return bytes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

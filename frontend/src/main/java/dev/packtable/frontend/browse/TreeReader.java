@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.packtable.store.ObjectId;
 import dev.packtable.store.TreeCursor;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
 
 /** Reads trees with one batched lookup per level, where a depth-first walk makes one per tree. Not thread-safe. */
 final class TreeReader {
-    private static final int BATCH_SIZE = 512;
+    private static final int BATCH_SIZE = 2_048;
+    private static final int MAX_EXPANSION_BYTES = 4 << 20;
     static final int PATH_OVERHEAD_BYTES = 200;
 
     private final StoreObjectReader reader;
@@ -98,7 +100,7 @@ final class TreeReader {
 
     /**
      * Returns the paths that differ, in Git's order with each directory before its content. A file that becomes a
-     * directory is a deletion and an addition. The iterator reads a few hundred paths ahead.
+     * directory is a deletion and an addition. The iterator reads a few thousand paths ahead.
      */
     Iterator<PathChange> compareTrees(TreeEntry oldRoot, TreeEntry newRoot) {
         return new Comparison(List.of(new PathChange("", oldRoot, newRoot)));
@@ -134,7 +136,10 @@ final class TreeReader {
     }
 
     private void prefetchTrees(Stream<TreeEntry> entries) {
-        reader.prefetchObjects(entries.filter(TreeEntry::isTree).map(TreeEntry::id));
+        List<ObjectId> ids =
+                entries.filter(TreeEntry::isTree).map(TreeEntry::id).toList();
+        reader.prepareTreeReads(ids.size());
+        reader.preloadObjects(ids.stream());
     }
 
     private List<PathChange> compareChildren(PathChange directory) {
@@ -220,9 +225,12 @@ final class TreeReader {
                     .flatMap(queued -> queued.change().streamEntries()));
             // The store loads ahead in the order of the prefetch.
             List<QueuedChange> expanded = new ArrayList<>();
+            long maxQueuedBytes = queuedBytes + MAX_EXPANSION_BYTES;
             for (QueuedChange queued : batch) {
-                expanded.add(new QueuedChange(queued.change(), false));
-                if (queued.needsExpansion()) {
+                if (!queued.needsExpansion() || queuedBytes >= maxQueuedBytes) {
+                    expanded.add(queued);
+                } else {
+                    expanded.add(new QueuedChange(queued.change(), false));
                     compareChildren(queued.change()).forEach(child -> expanded.add(reserveEntry(child)));
                 }
             }

@@ -77,8 +77,9 @@ public final class ObjectLoader implements DeltaSource {
     /** The number of objects or chunks that a long scan loads at once. */
     public static final int BATCH_SIZE = 32;
 
+    static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
+
     private static final int LOCATE_BATCH_SIZE = 256;
-    private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
     private static final int MAX_RECENT_HEADER_COUNT = 64;
     private static final int MAX_RETAINED_TIP_INDEX_BYTES = 1 << 20;
 
@@ -396,8 +397,17 @@ public final class ObjectLoader implements DeltaSource {
     /** Like {@link #loadTipIndex()} for trees of any size that the cache can hold, and also loads their chunks. For a walk of whole trees. */
     public void loadTipTrees() {
         isWalkingTrees = true;
+        loadTipTrees(TipIndex.Scope.ALL_AND_TREE_CHUNKS);
+    }
+
+    /** Like {@link #loadTipTrees()}, for a request that reads few of the blobs. */
+    public void loadTipTreesWithoutBlobs() {
+        loadTipTrees(TipIndex.Scope.TREES_AND_TREE_CHUNKS);
+    }
+
+    private void loadTipTrees(TipIndex.Scope scope) {
         long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);
-        TipIndex index = loadTipIndex(maxBytes, TipIndex.Scope.ALL_AND_TREE_CHUNKS);
+        TipIndex index = loadTipIndex(maxBytes, scope);
         ignoreDataLoss(() -> index.claimTreeChunks(maxBytes).stream()
                 .filter(address -> !isChunkCached(address))
                 .gather(Gatherers.windowFixed(TipIndex.MAX_TREE_CHUNK_COUNT))
@@ -609,6 +619,11 @@ public final class ObjectLoader implements DeltaSource {
                         services.caches().heapBytes(),
                         objects)
                 .listObjects();
+    }
+
+    /** Returns how many calls of {@link #loadContents} a request may run at once, so that the cache keeps what they load. */
+    public int getMaxConcurrentLoadCount() {
+        return 1 + ObjectQueue.getBackgroundBatchCount(services.caches().heapBytes());
     }
 
     public ContentReader createReader() {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.util.io.ByteBufferInputStream;
 
@@ -30,9 +31,10 @@ final class ObjectQueue {
     private final ObjectLoader loader;
     private final StoreRuntime runtime;
     private final ScratchSpace scratch;
-    private final long backgroundBatchCount;
+    private final int backgroundBatchCount;
     private final List<NumberedObject> objects;
     private final BitSet startedBatches = new BitSet();
+    private final AtomicBoolean isLoadOfAllStarted = new AtomicBoolean();
 
     ObjectQueue(
             ObjectLoader loader,
@@ -44,7 +46,11 @@ final class ObjectQueue {
         this.runtime = runtime;
         this.scratch = scratch;
         this.objects = objects;
-        backgroundBatchCount = Math.min(MAX_BACKGROUND_BATCH_COUNT, cacheBytes / CACHE_BYTES_PER_BATCH);
+        backgroundBatchCount = getBackgroundBatchCount(cacheBytes);
+    }
+
+    static int getBackgroundBatchCount(long cacheBytes) {
+        return (int) Math.min(MAX_BACKGROUND_BATCH_COUNT, cacheBytes / CACHE_BYTES_PER_BATCH);
     }
 
     List<GitObject> listObjects() {
@@ -58,12 +64,15 @@ final class ObjectQueue {
     private void loadFrom(int index) {
         int batch = index / BATCH_SIZE;
         for (int i = 1; i <= backgroundBatchCount; i++) {
-            List<Integer> uncached = claimBatch(batch + i);
-            if (!uncached.isEmpty()) {
-                Tasks.start(runtime, Executors.callable(() -> loader.loadContents(uncached)));
+            List<Integer> following = claimBatch(batch + i);
+            if (!following.isEmpty()) {
+                Tasks.start(runtime, Executors.callable(() -> loader.loadContents(following)));
             }
         }
-        loader.loadContents(claimBatch(batch));
+        List<Integer> uncached = claimBatch(batch);
+        if (!uncached.isEmpty()) {
+            loader.loadContents(uncached);
+        }
     }
 
     /** Returns the objects of {@code batch} whose content is not cached, or none if it was claimed before. */
@@ -96,6 +105,9 @@ final class ObjectQueue {
     private final class QueuedObject implements GitObject {
         private final int index;
 
+        /** Negative while unknown. Reading the size of a delta inflates it. */
+        private volatile long size = -1;
+
         QueuedObject(int index) {
             this.index = index;
         }
@@ -107,20 +119,52 @@ final class ObjectQueue {
 
         @Override
         public long getSize() {
-            int number = objects.get(index).number();
-            ByteBuffer cachedContent = loader.findContent(number);
-            if (cachedContent != null) {
-                return cachedContent.remaining();
+            if (size < 0) {
+                ByteBuffer cachedContent = loader.findContent(getNumber());
+                if (cachedContent == null) {
+                    loadFrom(index);
+                }
+                size = cachedContent != null
+                        ? cachedContent.remaining()
+                        : loader.callRelocating(current -> readSize(current, getNumber()));
             }
-            loadFrom(index);
-            return loader.callRelocating(current -> readSize(current, number));
+            return size;
         }
 
         @Override
         public InputStream openStream() {
             loadFrom(index);
-            return new ByteBufferInputStream(
-                    loader.readContent(objects.get(index).number()).duplicate());
+            ByteBuffer content = loader.readContent(getNumber()).duplicate();
+            size = content.remaining();
+            return new ByteBufferInputStream(content);
+        }
+
+        @Override
+        public boolean isResolved() {
+            return loader.findContent(getNumber()) != null;
+        }
+
+        @Override
+        public void loadBatch() {
+            if (!isLoadOfAllStarted.getAndSet(true)) {
+                // If an object's own chunk is lost, its read reports that.
+                ObjectLoader.ignoreDataLoss(() ->
+                        loader.loadContents(IntStream.range(0, Math.ceilDiv(objects.size(), BATCH_SIZE))
+                                .boxed()
+                                .flatMap(batch -> claimBatch(batch).stream())
+                                .toList()));
+            }
+        }
+
+        @Override
+        public long resolveContent() {
+            return getSize() <= ObjectLoader.MAX_CACHED_CONTENT_BYTES
+                    ? loader.readContent(getNumber()).remaining()
+                    : 0;
+        }
+
+        private int getNumber() {
+            return objects.get(index).number();
         }
     }
 }

@@ -40,6 +40,8 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
         NONE,
         /** Leaves the blobs of a segment to its entry directory, if it has one. */
         TREES,
+        /** Like {@link #TREES}, with the chunks of {@link #ALL_AND_TREE_CHUNKS}. */
+        TREES_AND_TREE_CHUNKS,
         ALL,
         /** Also reads the first chunks with trees that the headers mark, which a walk would read next. */
         ALL_AND_TREE_CHUNKS
@@ -85,7 +87,8 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
                         localIndexes.stream().mapToLong(ChunkAddress::size).sum();
                 boolean isInScope = scope == Scope.ALL
                         || scope == Scope.ALL_AND_TREE_CHUNKS
-                        || (scope == Scope.TREES && (key.isTreesOnly() || segment.getDirectory() == null))
+                        || ((scope == Scope.TREES || scope == Scope.TREES_AND_TREE_CHUNKS)
+                                && (key.isTreesOnly() || segment.getDirectory() == null))
                         || localIndexes.stream().allMatch(ChunkAddress.Inline.class::isInstance);
                 if (sizeBytes > 0 && sizeBytes <= remainingBytes && isInScope) {
                     isTipTreeNew |= segment.hasTipTree();
@@ -99,9 +102,9 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
                 }
             }
         }
-        List<LocalIndexTable> tables = cache.getAll(
-                keys,
-                missing -> readTables(missing, headers, chunks, scope == Scope.ALL_AND_TREE_CHUNKS ? maxBytes : 0));
+        boolean readsTreeChunks = scope == Scope.TREES_AND_TREE_CHUNKS || scope == Scope.ALL_AND_TREE_CHUNKS;
+        List<LocalIndexTable> tables =
+                cache.getAll(keys, missing -> readTables(missing, headers, chunks, readsTreeChunks ? maxBytes : 0));
         Map<SegmentEntry, LocalIndexTable> tablesBySegment = new LinkedHashMap<>();
         for (int i = 0; i < keys.size(); i++) {
             tablesBySegment.put(keys.get(i).entry(), tables.get(i));

@@ -105,6 +105,25 @@ record ObjectFinder(RepositoryState state, NameRegistry names) {
             return read(GitObject::openStream);
         }
 
+        @Override
+        public boolean isResolved() {
+            return original.isResolved();
+        }
+
+        @Override
+        public void loadBatch() {
+            try {
+                original.loadBatch();
+            } catch (StaleSnapshotException _) {
+                // Each read finds the copy of its object.
+            }
+        }
+
+        @Override
+        public long resolveContent() {
+            return read(GitObject::resolveContent);
+        }
+
         private <T> T read(Function<GitObject, T> reader) {
             try {
                 return reader.apply(original);

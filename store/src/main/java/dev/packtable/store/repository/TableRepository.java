@@ -310,7 +310,7 @@ record TableRepository(
 
     @Override
     public BulkReader openBulkReader() {
-        return new PoolBulkReader(state.getLoader(), services.caches().derived(), services.runtime());
+        return new PoolBulkReader(state, services);
     }
 
     @Override
