@@ -103,7 +103,7 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** Adds one client each for fork networks, pull requests, restores and the event feed. They use all front ends. */
+    /** Adds one client each for fork networks, pull requests, restores, static packs and the event feed. They use all front ends. */
     public void startForgeClients() {
         startClient(
                 clients,
@@ -113,12 +113,20 @@ public final class Workload implements AutoCloseable {
                 clients, MAX_PULL_REQUEST_INTERVAL, (_, random) -> new PullRequestRound(clients, random).runRound());
         startClient(
                 clients, MAX_UNDO_INTERVAL, (_, random) -> new UndoRound(clients, random, this::awaitStop).runRound());
+        startClient(clients, MAX_THINK_TIME, this::cloneWithStaticPack);
         // Page sizes are log-uniform, so that many pages end between the events of one repository.
         startClient(
                 clients,
                 MAX_THINK_TIME,
                 (client, random) ->
                         feedConsumer.readPage(client, (int) Math.pow(FeedConsumer.MAX_PAGE_SIZE, random.nextDouble())));
+    }
+
+    /** Only a full clone over HTTP in protocol v2 gets a static pack, and the other clients make few of those. */
+    private void cloneWithStaticPack(RecordingClient client, RandomGenerator random) throws IOException {
+        try (StockGitClient git = new StockGitClient(client, state, state.selectName(random), 2, null)) {
+            git.cloneRepository(CloneFilter.NONE);
+        }
     }
 
     /** Adds one client per group that commits with {@code on_current_tip}. Requires {@link Probes#createRepositories}. */
