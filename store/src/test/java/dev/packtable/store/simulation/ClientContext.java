@@ -1,5 +1,7 @@
 package dev.packtable.store.simulation;
 
+import java.util.SortedMap;
+
 /** What the operations of one run share. */
 record ClientContext(
         Scheduler scheduler,
@@ -13,6 +15,7 @@ record ClientContext(
 
         EventConsumer events,
         RefusalChecker refusals,
+        SortedMap<String, StaticPackOffer> staticPacksByName,
 
         int clockMarginSeconds,
         int poolNumberCount) {}

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -146,6 +147,7 @@ final class Simulation {
                 retention,
                 events,
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
+                new TreeMap<>(),
                 thresholds.get(Threshold.CLOCK_MARGIN_SECONDS),
                 thresholds.get(Threshold.POOL_NUMBER_COUNT));
         workload = new Workload(context, focus);
@@ -173,6 +175,7 @@ final class Simulation {
                         .forEach(repository ->
                                 runUntilSuccess(() -> new NameGrantOperation(context, repository.getName())));
                 checkEvents();
+                checkOldStaticPacks();
             });
         } finally {
             createdCaches.forEach(StoreCaches::close);
@@ -279,6 +282,18 @@ final class Simulation {
             }
             runUntilSuccess(() -> new FetchOperation(context, name, true));
             runUntilSuccess(() -> new BackupOperation(context, name));
+        }
+    }
+
+    /** Only a front end with empty caches notices that the chunks of a replaced static pack are deleted. */
+    private void checkOldStaticPacks() {
+        if (!context.staticPacksByName().isEmpty()) {
+            scheduler.sleep(options.gracePeriod().multipliedBy(2));
+            frontends.clear();
+            frontends.add(startFrontend());
+            model.listRepositories()
+                    .forEach(repository ->
+                            runUntilSuccess(() -> new OldStaticPackOperation(context, repository.getName())));
         }
     }
 

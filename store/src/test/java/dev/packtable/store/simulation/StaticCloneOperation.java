@@ -5,16 +5,13 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.ObjectFilter;
-import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StaticPack;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** A clone that downloads a static pack in ranges, each in a request of its own. It then asks another repository for that pack. */
@@ -67,28 +64,29 @@ final class StaticCloneOperation extends Operation {
         checkInvariant(
                 ObjectSet.ofClosure(wants).containsAll(remainder.objects()),
                 "P6: the inline pack has unwanted objects");
-        Optional<byte[]> bytes = downloadRanges(store, snapshot.state(), offer.pack(), expected);
+        StaticPackOffer offered =
+                new StaticPackOffer(offer.pack().getName(), offer.pack().getHash(), expected);
+        context.staticPacksByName().put(offered.name(), offered);
+        Optional<byte[]> bytes =
+                downloadRanges(store, snapshot.state(), offered, offer.pack().getSizeBytes());
         if (bytes.isPresent()) {
-            checkPack(bytes.get(), offer.pack().getHash(), expected);
-            Snapshot other = openSnapshot(store, otherName);
-            findPack(other, offer.pack(), expected);
+            offered.checkPack(context, bytes.get());
+            offered.findPack(openSnapshot(store, otherName));
         }
         return true;
     }
 
     private Optional<byte[]> downloadRanges(
-            RepositoryStore store, ModelRepository offerState, StaticPack offered, ObjectSet objects)
-            throws IOException {
+            RepositoryStore store, ModelRepository offerState, StaticPackOffer offered, long size) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        long size = offered.getSizeBytes();
         for (int rangeCount = random.nextInt(1, 4); rangeCount > 0; rangeCount--) {
             int maxDelayMillis = 3 * (int) context.refusals().gracePeriod().toMillis();
             context.scheduler().sleep(Duration.ofMillis(random.nextLogUniform(1, maxDelayMillis)));
             Snapshot current = openSnapshot(store, name);
-            Optional<StaticPack> pack = findPack(current, offered, objects);
+            Optional<StaticPack> pack = offered.findPack(current);
             if (pack.isEmpty()) {
                 checkInvariant(
-                        !computeVisible(current.state()).containsAll(objects)
+                        !offered.isVisibleIn(current.state())
                                 || context.refusals().hasOutlastedGracePeriod(this)
                                 || context.refusals().steps().hasStaticPackWrite(this, offerState.pool())
                                 || !current.state().id().equals(offerState.id()),
@@ -104,34 +102,5 @@ final class StaticCloneOperation extends Operation {
             }
         }
         return Optional.of(output.toByteArray());
-    }
-
-    private static Optional<StaticPack> findPack(Snapshot snapshot, StaticPack offered, ObjectSet objects) {
-        Optional<StaticPack> pack = snapshot.repository().findStaticPack(offered.getName());
-        checkInvariant(
-                pack.isEmpty() || computeVisible(snapshot.state()).containsAll(objects),
-                "P6: %s served a static pack with the objects %s",
-                snapshot.state(),
-                objects);
-        return pack;
-    }
-
-    private void checkPack(byte[] bytes, ObjectId hash, ObjectSet expected) {
-        PackCodec.Pack pack = context.packs().parsePack(bytes);
-        checkInvariant(
-                pack.objects().equals(expected), "the static pack has %s instead of %s", pack.objects(), expected);
-        checkInvariant(pack.getExternalBases().isEmpty(), "P2: the static pack is thin");
-        checkInvariant(
-                ObjectId.fromRaw(Arrays.copyOfRange(bytes, bytes.length - hash.getLength(), bytes.length))
-                        .equals(hash),
-                "the trailer of the static pack is not its hash");
-        recordOutcome(Coverage.Outcome.STATIC_PACK_SERVED);
-    }
-
-    private static ObjectSet computeVisible(ModelRepository state) {
-        return ObjectSet.ofClosure(state.refs().entrySet().stream()
-                .filter(ref -> !state.settings().isHidden(ref.getKey()))
-                .map(Map.Entry::getValue)
-                .toList());
     }
 }
