@@ -96,6 +96,11 @@ public record RepositorySettings(
         return isUnconfirmed || hasHiddenPrefix(refName);
     }
 
+    /** Returns whether {@link #isHidden} is true for any name. */
+    public boolean mayHideRefs() {
+        return isUnconfirmed || !hiddenRefPrefixes.isEmpty();
+    }
+
     public boolean hasHiddenPrefix(String refName) {
         return !hiddenRefPrefixes.isEmpty() && hiddenRefPrefixes.stream().anyMatch(refName::startsWith);
     }

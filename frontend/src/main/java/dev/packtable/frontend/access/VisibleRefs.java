@@ -32,8 +32,7 @@ public final class VisibleRefs {
         this.advertisedRefs = advertisedRefs;
         this.repository = repository;
         settings = repository.getSettings();
-        isFiltered =
-                (settings.isUnconfirmed() || !settings.hiddenRefPrefixes().isEmpty()) && !grant.isRefAdmin(repository);
+        isFiltered = settings.mayHideRefs() && !grant.isRefAdmin(repository);
         if (isFiltered) {
             settings.checkConfirmed();
         }

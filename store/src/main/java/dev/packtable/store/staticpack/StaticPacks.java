@@ -150,8 +150,7 @@ public final class StaticPacks {
 
     /** Returns whether refs that are not hidden reach {@code numbers}, which some refs do. */
     private static boolean isVisible(RepositoryState state, RoaringBitmap numbers) {
-        return state.getSettings().hiddenRefPrefixes().isEmpty()
-                || state.getVisibleReachable().contains(numbers);
+        return !state.getSettings().mayHideRefs() || state.getVisibleReachable().contains(numbers);
     }
 
     private void scheduleBuild(RepositoryState state, String offeredName) {

@@ -189,6 +189,21 @@ final class StaticPackTest {
     }
 
     @Test
+    void recoveryThatMayHaveRevealedARefEndsPack() throws IOException {
+        fixture.runMaintenance(UPSTREAM, COMPACT);
+        String name = getPack(UPSTREAM, tip).getName();
+        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
+        fixture.store.updateSettings(
+                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(MAIN), List.of()));
+
+        rollback.run();
+
+        assertThat(fixture.store.open(UPSTREAM).getSettings().isUnconfirmed()).isTrue();
+        assertThat(findPack(UPSTREAM, name)).isEmpty();
+        assertThat(findOffer(UPSTREAM, tip)).isEmpty();
+    }
+
+    @Test
     void forcePushEndsPack() throws IOException {
         fixture.runMaintenance(UPSTREAM, COMPACT);
         String name = getPack(UPSTREAM, tip).getName();
