@@ -146,6 +146,34 @@ final class UndoApiTest extends FrontendTestBase {
     }
 
     @Test
+    void tokenOfALaterRepositoryOpensNoEarlierOne() throws Exception {
+        String firstId = deleteRepository("acme/app");
+        String firstPath = DELETED + "/" + firstId;
+        String claims = "'permission':'admin','repositories':['acme/app']";
+        String laterToken =
+                TestFrontend.signClaims(claims + ",'iat':" + (Instant.now().getEpochSecond() + 10));
+        List<String> tokens = List.of(laterToken, TestFrontend.signClaims(claims));
+        for (String token : tokens) {
+            assertThat(listDeleted(token, "")).as("while the name is unused").hasSize(1);
+        }
+
+        frontend.callApi(laterToken, "POST", "/repositories", "{'name':'acme/app'}")
+                .assertStatus(201);
+        for (String token : tokens) {
+            assertThat(listDeleted(token, "")).isEmpty();
+            frontend.callApi(token, "DELETE", firstPath, "").assertStatus(404);
+        }
+
+        deleteRepository("acme/app");
+        for (String token : tokens) {
+            frontend.callApi(token, "POST", firstPath + "/restore", "").assertStatus(404);
+        }
+        assertThat(listDeleted(laterToken, "")).as("its own repository").hasSize(1);
+        frontend.callApi(createToken(Permission.ADMIN, "id:" + firstId, "acme/app"), "POST", firstPath + "/restore", "")
+                .assertStatus(200);
+    }
+
+    @Test
     void listingPagesInNameOrder() throws Exception {
         List<String> names = List.of("acme/a", "acme/a", "acme/a-b", "acme/a/b", "acme/b", "other/a");
         for (String name : names.reversed()) {

@@ -160,7 +160,7 @@ final class NameHistory {
             maxIssueMicros.accumulate(grant.epochMicros());
         }
         RepositoryName name = state.getSettings().name();
-        if (isIssuedAfter(grant, findStart(state))) {
+        if (isIssuedAfter(grant, findStart(state)) && !mayBeForLaterRepository(grant, state)) {
             return true;
         }
         ReadResult read = metadata.read(
@@ -173,6 +173,20 @@ final class NameHistory {
                 || read.cells().getFirst().stream()
                         .map(cell -> parseJson(cell, NamePeriod.class))
                         .anyMatch(period -> grant.equals(period.creator()) || isIssuedDuring(grant, period));
+    }
+
+    /** Returns whether {@code state} is deleted, {@code grant} may be newer than that, and another repository may have had the name since. */
+    private boolean mayBeForLaterRepository(GrantIssuance grant, RepositoryState state) {
+        long deletionMicros =
+                TimeUnit.MILLISECONDS.toMicros(state.getRecord().getDeletion().getEpochMillis());
+        if (!state.isDeleted() || (grant.hasTime() && grant.epochMicros() <= deletionMicros)) {
+            return false;
+        }
+        RepositoryName name = state.getSettings().name();
+        // A holder records its release before it loses the name, so one of these reads finds it.
+        return holderReader.apply(name).stream()
+                        .anyMatch(holder -> !holder.getPublicId().equals(state.getPublicId()))
+                || !readHistory(name).isOf(state.getPublicId());
     }
 
     /** As {@link dev.packtable.store.Repository#admitNameGrant}. */
