@@ -2,6 +2,7 @@ package dev.packtable.frontend.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.frontend.request.CoreYielder;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -81,7 +82,9 @@ public final class HttpServer implements AutoCloseable {
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object connection) {
-                        ((Channel) connection).attr(ACCEPT_NANOS).set(System.nanoTime());
+                        long nowNanos = System.nanoTime();
+                        CoreYielder.recordActivity(nowNanos);
+                        ((Channel) connection).attr(ACCEPT_NANOS).set(nowNanos);
                         context.fireChannelRead(connection);
                     }
                 })

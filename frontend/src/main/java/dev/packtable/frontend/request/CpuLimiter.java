@@ -44,8 +44,6 @@ public final class CpuLimiter {
 
     static final long MAX_SLICE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
-
     private static final double DECREASE_FACTOR = 0.8;
     private static final double INCREASE_STEP = 0.5;
 
@@ -165,6 +163,7 @@ public final class CpuLimiter {
 
     private final class Permit implements RequestCpu.CpuPermit {
         private final RequestUsage usage;
+        private final CoreYielder yielder = new CoreYielder();
         private volatile Thread thread = Thread.currentThread();
         private volatile boolean isGranted;
         private volatile long grantNanos;
@@ -173,7 +172,6 @@ public final class CpuLimiter {
         private boolean hasSample;
         private SchedulerTimes sampledTimes = SchedulerTimes.ZERO;
         private long sampleNanos;
-        private long yieldNanos;
         private long deadlineNanos;
         private double share;
 
@@ -203,9 +201,8 @@ public final class CpuLimiter {
             if (isGranted && usedSliceNanos + nowNanos - grantNanos >= SLICE_NANOS) {
                 usedSliceNanos = SLICE_NANOS;
                 acquire();
-            } else if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
-                yieldNanos = nowNanos;
-                usage.yieldIfDominant();
+            } else {
+                yielder.yieldIfDue(nowNanos, usage::isSubjectDominant);
             }
         }
 

@@ -19,6 +19,9 @@ final class RequestExecutor implements RequestThreads {
     /** A task whose subject and pool have used all CPU time gives way to others for at most this long. */
     private static final long MAX_SHARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Long computations yield to a request until it has used this much CPU time. */
+    private static final long MAX_SMALL_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final RunRate RUN_RATE = new RunRate(System.nanoTime());
     private static final ThreadLocal<CpuMeter> CARRIER_METER = ThreadLocal.withInitial(CpuMeter::new);
 
@@ -100,6 +103,9 @@ final class RequestExecutor implements RequestThreads {
 
     private void scheduleContinuation(Runnable continuation) {
         long nowNanos = System.nanoTime();
+        if (usage.getCpuNanos() < MAX_SMALL_CPU_NANOS) {
+            CoreYielder.recordActivity(nowNanos);
+        }
         boolean isLightlyLoaded = RUN_RATE.recordRun(nowNanos);
         if (mainContinuation == null) {
             mainContinuation = continuation;
