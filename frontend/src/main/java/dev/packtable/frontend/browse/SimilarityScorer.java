@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Computes git's similarity scores for one rename detection, and bounds their cost. Not thread-safe. */
 final class SimilarityScorer {
@@ -24,6 +25,7 @@ final class SimilarityScorer {
     private final BiPredicate<String, GitObject> isBinary;
     private final Map<String, GitObject> blobsByPath = new HashMap<>();
     private final Map<String, SimilaritySignature> signaturesByPath = new HashMap<>();
+    private @Nullable SpanTable table;
     private long hashedBytes;
     private long signatureBytes;
     private long comparedBytes;
@@ -52,7 +54,14 @@ final class SimilarityScorer {
         if (comparedBytes > MAX_COMPARED_SIGNATURE_BYTES) {
             throw new LimitException();
         }
-        return (int) (oldSignature.countCommonBytes(newSignature) * MAX_SCORE / maxBytes);
+        return (int) (getTable().countCommonBytes(oldSignature, newSignature) * MAX_SCORE / maxBytes);
+    }
+
+    private SpanTable getTable() {
+        if (table == null) {
+            table = new SpanTable();
+        }
+        return table;
     }
 
     private GitObject getBlob(String path, TreeEntry entry) {
@@ -66,9 +75,9 @@ final class SimilarityScorer {
             if (hashedBytes > MAX_HASHED_BYTES || signatureBytes > MAX_SIGNATURE_BYTES) {
                 throw new LimitException();
             }
-            signature = SimilaritySignature.compute(blob, isBinary.test(path, blob));
+            signature = getTable().computeSignature(blob, isBinary.test(path, blob));
             signatureBytes += signature.getSizeBytes();
-            reader.reserveWorkingMemory(signatureBytes);
+            reader.reserveWorkingMemory(SpanTable.HEAP_BYTES + signatureBytes);
             signaturesByPath.put(path, signature);
         }
         return signature;

@@ -1,5 +1,7 @@
 package dev.packtable.store.pool;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
 import dev.packtable.store.GitObject;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
@@ -158,7 +160,8 @@ final class ObjectQueue {
 
         @Override
         public long resolveContent() {
-            return getSize() <= ObjectLoader.MAX_CACHED_CONTENT_BYTES
+            // Nearly every tree is small, and reading the size would inflate its delta a second time.
+            return getType() == OBJ_TREE || getSize() <= ObjectLoader.MAX_CACHED_CONTENT_BYTES
                     ? loader.readContent(getNumber()).remaining()
                     : 0;
         }
