@@ -185,6 +185,24 @@ class ColdRoundTripTest {
                         .containsExactly(have));
     }
 
+    /** The store cuts a chain after 50 deltas. A new delta for the next version needs the headers of all those pushes. */
+    @Test
+    void fetchAcrossACutChainReadsTheHeadersOfItsBaseAtOnce() throws IOException {
+        while (commits.size() <= 52) {
+            fixture.push(UPSTREAM, MAIN, createEdit());
+        }
+        Counter newDeltas = fixture.metrics.counter("packtable.reencoded.deltas");
+        double initialCount = newDeltas.count();
+        RoundTripCounter counter = new RoundTripCounter();
+
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            StoreFixture.fetchPack(store.open(UPSTREAM), List.of(commits.getLast()), commits.subList(48, 49));
+        }
+
+        assertThat(newDeltas.count()).isGreaterThan(initialCount);
+        assertThat(counter.getRoundTripCount()).as(counter.formatCalls()).isLessThanOrEqualTo(9);
+    }
+
     @Test
     void depthOneCloneIsPlannedWithoutIndexLookups() throws IOException {
         assertRoundTripCount(4, this::planDepthOneClone);

@@ -64,10 +64,13 @@ final class ObjectEncoder {
 
     /** Reads at once the chunks that {@link #getSketches} would read for several batches of {@code objects}. */
     void loadForSketches(List<ObjectInfo> objects) {
-        loader.loadContents(objects.stream()
+        List<ObjectInfo> missing = objects.stream()
                 .filter(object -> !services.caches().encoded().contains(createSketchKey(object)))
-                .map(ObjectInfo::number)
-                .toList());
+                .toList();
+        if (missing.stream().anyMatch(object -> object.deltaDepth() > 0)) {
+            loader.loadInitialOutlines();
+        }
+        loader.loadContents(missing.stream().map(ObjectInfo::number).toList());
     }
 
     List<SimilaritySketch> getSketches(List<ObjectInfo> objects) {

@@ -362,6 +362,11 @@ public final class ObjectLoader implements DeltaSource {
         segments.loadScheduled();
     }
 
+    /** Extends the headers of {@link #selectInitialSegments} to their outlines, in one batch. A delta chain would find them one at a time. */
+    public void loadInitialOutlines() {
+        runRelocating(current -> ignoreDataLoss(() -> current.initialHeaders.loadHeaders(HeaderExtent.OUTLINE)));
+    }
+
     /** Like {@link #loadTipIndex()}. A process that has not served the pool much takes only the local indexes that need no read. */
     public void loadTipIndexIfWarm() {
         loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES), isWarm ? TipIndex.Scope.ALL : TipIndex.Scope.NONE);
