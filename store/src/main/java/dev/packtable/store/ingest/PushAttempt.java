@@ -84,7 +84,10 @@ record PushAttempt(
             new SizeLimit(services, state, packIndex.getPack()).check(commands, earlier);
             if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(loader)) {
                 services.runtime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
-                return commit(commands, earlier, retry.refs());
+                return earlier.newObjects().isEmpty() && isBatchable(earlier, retry)
+                        ? batcher.tryRunAlone(loader.getSnapshot(), () -> commit(commands, earlier, retry.refs()))
+                                .orElseGet(() -> commitInBatch(commands, earlier, retry, /* assumesAllNew= */ false))
+                        : commit(commands, earlier, retry.refs());
             }
             services.runtime().recordPath(RarePath.PUSH_DISCARDS_STAGED_WORK);
         }

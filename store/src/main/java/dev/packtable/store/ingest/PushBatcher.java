@@ -77,7 +77,17 @@ final class PushBatcher {
             payloadBytes += push.entries.getPayloadBytes();
             objectCount += push.ids.size();
             writeBytes += push.writeBytes;
-            return pushes.add(push);
+            boolean hadGathered = hasGathered();
+            pushes.add(push);
+            if (!hadGathered && hasGathered()) {
+                wakeUpSignal.complete(true);
+            }
+            return true;
+        }
+
+        /** A larger batch would save little more per push, and its clients would compute in bursts with idle cores between. */
+        boolean hasGathered() {
+            return runtime.exceeds(Threshold.WAITING_PUSH_COUNT, pushes.size());
         }
 
         long getAgeNanos() {
@@ -200,18 +210,16 @@ final class PushBatcher {
 
     /** Returns the time until {@code batch} starts, if {@code queue} does not change meanwhile. */
     private long computeDelayNanos(PoolQueue queue, WaitingBatch batch) {
-        if (!batch.equals(queue.waiting.getFirst()) || !hasCapacity(queue.writerCount / 2)) {
+        if (!batch.equals(queue.waiting.getFirst())) {
             return Long.MAX_VALUE;
         }
-        if (queue.waiting.size() > 1) {
-            return 0;
-        }
-        long gatherNanos = MAX_GATHER_NANOS - batch.getAgeNanos();
-        return hasCapacity(queue.writerCount)
-                ? Math.min(
-                        gatherNanos,
-                        pacer.computeDelayNanos(batch.pushes.getLast().loader.getSnapshot()))
-                : gatherNanos;
+        long overdueNanos = queue.waiting.size() > 1 ? 0 : MAX_GATHER_NANOS - batch.getAgeNanos();
+        boolean mayStartInTurn = hasCapacity(batch.hasGathered() ? queue.writerCount / 4 : queue.writerCount);
+        return Math.min(
+                hasCapacity(queue.writerCount / 2) ? overdueNanos : Long.MAX_VALUE,
+                mayStartInTurn
+                        ? pacer.computeDelayNanos(batch.pushes.getLast().loader.getSnapshot())
+                        : Long.MAX_VALUE);
     }
 
     private void startWriter(PoolId pool) {

@@ -32,6 +32,8 @@ public enum Threshold {
     BATCHED_PUSH_BYTES(256 << 10),
     /** The lone pushes and batches that a process commits to one pool at once. Full and overdue batches can double that. */
     POOL_WRITER_COUNT(2),
+    /** A batch of more pushes starts beside up to four times the pool's writers, unless its commits are paced. */
+    WAITING_PUSH_COUNT(23),
     /** A batch has up to this many pushes. */
     BATCH_PUSH_COUNT(256),
     /** If more other processes push into a pool, each leaves an interval between its commits. */
