@@ -22,7 +22,14 @@ The same pushes now write 1.0 bytes per pushed byte, before replication, in one 
 
 The first version reused few chunks of small files after a delta search: it treated each incompressible payload as one to compress again.
 
+## Unread chunks
+
+At thousands of pushes a second, each level of compaction read, hashed twice and spooled every pushed byte. So the second option was built too, for compactions that only copy. The
+local index shows that a chunk has only whole blobs, and the directory omits them, so a later read of one takes the whole chunk. The writers' reads fell [from 39 to 12 kB per push](group-commit.md#many-front-ends), together with smaller headers.
+
+**The first version corrupted SHA-256 pools.** It parsed the local index as SHA-1, and left the format out of the chunk's record. The simulation reached the path in few seeds, and found
+it only after its threshold was lowered more often.
+
 ## Next steps
 
-- A minor compaction could leave such chunks unread, if the entry directory's rows could be copied.
 - A chunk with one dead blob, or with blobs both in and outside the tip tree, is rewritten.

@@ -32,12 +32,12 @@ One run of 87762dd on 32 idle cores, with 3 front ends, 3 storage nodes, no TLS,
 | The same from one writer, for 3 s | 110 | 8.5 / 18 |
 | Merges of 6,000 topics with one file each | 304, 366 | 304 / 1,330, 274 / 312 |
 
-**Merges miss the goal.** The leader still looks up and reads, one merge after another, the subtrees that another front end has changed since the call's
-arrival. The first merge on the caller's thread doubles a call's CPU, and its gain was not measured by itself.
+**Merges missed the goal.** The leader looked up and read, one merge after another, the subtrees that another front end had changed since the call's
+arrival. It now reads the directories of the whole chain in one batch per level, which has not been timed. The first merge on the caller's thread doubles a call's CPU, and its gain was not measured by itself.
 
 ## Next steps
 
 - The front ends of one ref take turns, so many of them make the chains short. Forwarding these calls to one front end would keep them long.
-- Read the changed subtrees of all merges of a chain in one batch.
+- Time the merges again.
 - Chains of merges from different forks need a push with several sources.
 - The chains are tested in `CurrentTipApiTest`, and those of commits in the chaos run. Merges are not in the chaos run, and neither kind is in the store's simulation.

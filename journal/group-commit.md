@@ -27,7 +27,7 @@ The count of followers is a field of its own: the existing version offset also t
 fail are therefore live and unreachable, as after a push and a deletion. Its conflict mutations mark GC as due, and exclude what the
 objects refer to from a running GC. No fork can read them, since every read checks reachability.
 
-**Index first.** A lone push writes its index cells beside its segment, and starts over if an object was a duplicate. In a batch, one
+**Index first** (since [relaxed](#many-front-ends)). A lone push writes its index cells beside its segment, and starts over if an object was a duplicate. In a batch, one
 duplicate would void the segment of all, and 9 of 100 real pushes to JGit needed a lookup of duplicates. So a batch takes one more
 round trip, and stores only the pushes whose rows had no other cell. Those others retry alone, so one fork cannot make another's pushes fail
 twice. A competitor's fence now requires that its segment is not newer than the snapshot, instead of absent, since the cells of an
@@ -99,10 +99,44 @@ A cold push writes in two round trips, and its numbers come beside its first rea
 - Compressing random files again took 9% of a front end, more than the whole batch (2%). `Randomness` recognizes them.
 - The simulation's new bursts found that front ends with different clocks started ever more GCs of one pool.
 
+## Many front ends
+
+On 24 front ends a pool took 7,750 pushes a second, and with 96 the mean batch had 3 pushes. Tracing every storage call of 5 front ends by its call site showed what a
+push waits for. Of 940 calls a second at 560 pushes, 370 read the headers of other front ends' batches: once to learn whether a number is in a segment with gaps, and once whole. The gains below were not timed apart.
+
+| Change | Why |
+| --- | --- |
+| A record lists its segment's numbers, and a reader of a batch's graph nodes takes only the outline | One small read per batch instead of two. The local indexes of separate blob chunks left the header. |
+| Commits are paced by the number of processes in the last second's records | Every commit is a Raft entry, and a segment that all others follow. Pacing by the observed rate was rejected on paper: it delays a few clients of two front ends, and each process's interval would drift. |
+| Each batch has its own run prefix | All batches of a pool went to one tablet, which changed every 16 MiB. |
+| The segment is stored beside the index write, and again if that excludes a push | Two round trips instead of three. After an exclusion the next batch takes three, since real pushes often have a duplicate. |
+| An excluded or conflicting push joins another batch | A change of the control cell made every waiting push retry alone. It ignores its own earlier index cells by their numbers. |
+| At most 8 writers per pool, and refusal behind a full batch of 1 s | Slow storage got ever more batches. |
+| Paused pushes share their reads | Each polled the leader 20 times a second. |
+| Compactions [leave blob chunks unread](chunk-reuse.md#unread-chunks), and only copy in a saturated pool | They were 22% of the front ends' samples, and are 2%. The two profiles had 4 front ends and 1. |
+
+The command above with 35 s of warm-up, alternately on 32 cores. The candidate includes other work on the table, and its runs waited 33 to 100 s for the host's cores, against 2 to 9.
+
+| | 86787ad0 | 43d2d97b |
+| --- | --- | --- |
+| Pushes a second | 4,250, 4,510, 4,600 | 4,440, 3,920, 4,210 |
+| Server CPU per push, ms | 4.09, 3.85, 3.74 | 3.36, 3.78, 3.40 |
+| Chunks read per push, kB | 32, 51, 39 | 12, 12, 10 |
+| p99, ms | 210, 189, 189 | 377, 211, 675 |
+| Idle cores; disk busy | 17% to 18%; 65% to 69% | 22% to 27%; 66% to 72% |
+
+**CPU fell, but the rate did not rise, and 5,000 is still missed.** That build let a batch grow to 1 MiB whenever two writers ran. My guess is that its 87 clients then compute in a burst, since
+10 threads waited for a core while a quarter of the cores were idle. A batch now starts at 24 pushes again unless it is paced. That was not timed. In two runs, most of the slowest 1% fell into one second, for no known reason.
+
+I also guessed that 4 event loops limited a front end. With 9, a connection takes 6 ms instead of 10, and the rate is no higher.
+
+With the `busy` workload on 96 front ends of 2 cores, this pacing and the table's bounded reads together ended the collapse: 1,000 pushes a second held, and 3,000 offered gave 1,740. The pool's index tablet was the limit.
+
 ## Next steps
 
-- Time each step of a batch. Neither the idle cores nor the 89 ms of a push are explained; the disk's syncs and the busier of the two front ends are candidates.
-- Repeat the runs on many machines, and for 10 minutes. The goal of 15,000 a second has not been reached.
-- A push into a busy repository still builds the tip index, 2% to 6% of a front end.
-- A push with a duplicate object leaves its batch. It could look its objects up and join the next one.
-- The chaos run's bursts form batches only if their pushes overlap, which it does not check. Its `push_steps` scenario kills a lone push; only the simulation crashes a batch at every step.
+- Repeat the comparison with the limit of 24, and the runs on 128 cores. The goal of 15,000 a second has not been tested since these changes.
+- Pushes that wait for slow reads are not refused: those on 96 front ends took 3 to 7 s. Only a backlog of batches is.
+- A push that outlasts two merges of the overlay retries. On a starved machine, with 400 ms per storage call, lone commits were attempted twice as often as pushes succeeded. The merge interval should follow the pushes' duration.
+- A thin push looks up each base in the index, and reads 155 to 270 kB of chunks on 96 front ends. Those reads were not traced.
+- A pool's index rows are adjacent. Spreading them by key would cost each small pool's push several calls, so it needs splits by load.
+- The chaos run's bursts form batches only if their pushes overlap, which it does not check. Only the simulation crashes a batch at every step, and nothing tests a stall of 10 s in its queue.

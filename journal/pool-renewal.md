@@ -19,8 +19,17 @@ A detach ends the sharing with forks. So only a busy repository or a pool's only
 
 With 1,000 numbers, 1,000 pushes of 3 objects to one repository pass through 4 or 5 pools without a refusal. The store simulation lowers the limit in some runs.
 
+## Rounds that follow the change
+
+Each round of a detach compared all refs and copied the whole ref log, and the last must fit a pause of 5 s. A later round now:
+
+- compares only the names in the overlays and in the layers that the two states do not share. The ref log would name them too, but it can be cleared, and a repair changes refs without it.
+- sends what the changed refs reach beyond the previous state's bitmap, instead of negotiating with thousands of haves.
+- appends the new records to the copy's log, unless the first sequence or the tablet's generation has changed.
+
+A round whose chunks maintenance has deleted no longer ends the detach. The simulation runs about 1,300 later rounds in 1,000 seeds.
+
 ## What remains
 
 - Forks that go on pushing in an exhausted pool each move to a pool of their own. They should join their upstream's new pool.
-- Each round of a detach compares all refs and copies the whole ref log, and the last round must fit a pause of 5 s. It was not run on a large, busy repository, and probably does not
-  finish there while refs keep changing.
+- No detach of a large, busy repository was run. The rounds shrink only if one process copies faster than all push. Otherwise it ends when the numbers do, and pushes are refused until then.

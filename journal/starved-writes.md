@@ -12,6 +12,8 @@ write that gives up ends its pause.
 **Open.** A push waits for at most 5 s, so an attempt that takes longer can still be starved. A longer wait was not built: it would
 hold the requests of every pusher for one slow detach. Front ends of 0.2.0 ignore the pause.
 
+A detach's later attempts now [cost only the changes](pool-renewal.md#rounds-that-follow-the-change).
+
 **Cost.** Pushes wait while such a write retries. Each read of a repository has one more key.
 
 **Test.** `PushPauseTest` and `PoolRepairTest.repairSucceedsDuringConstantPushesToAnotherMember`.
