@@ -71,5 +71,5 @@ The polls' p50 was 5 and 33 ms, against 9 and 20, so those runs say nothing abou
 
 ## Next steps
 
-- Give the warm-up a pool of some 20,000 objects, and an RPC server in front of its tables.
+- The warm-up now [also fetches from stored repositories](small-request-cpu.md), and the ratio has not been measured since. Its pushes still see only small pools in memory.
 - A JDK that caches compiled code would replace most of this.

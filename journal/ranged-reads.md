@@ -93,20 +93,28 @@ took 1.01 and 0.92 s cold, and 0.55 and 0.54 s warm. A warm poll alone costs 2 t
 
 A front end's first requests are in [compilation.md](compilation.md), and the cold blame in [batched-reads.md](batched-reads.md).
 
+### Depth-1 clones
+
+Two later changes met that goal without a new format. Round trips before streaming, at p50 / p90:
+
+| Build | jgit | django | netty | rails |
+| --- | --- | --- | --- | --- |
+| The table above | 5 / 7 | 5 / 7 | 5 / 5 | 8 / 8 |
+| The chunks with trees, which the header marks, in the batch of the local indexes | | 4 / 6 | | 7 / 7 |
+| One lookup for the restored files of all levels | 4 / 6 | 4 / 6 | 4 / 4 | 6 / 6 |
+
 ## What stands in the way
 
 - **A push's seventh round trip.** They are: name; state; outlines and the bases' numbers; directory pages; slices; the quorum write; the commit. Pages could move into the third only if they were keyed by ID, and
   a base that a recent push holds would still name the next base only then. A front end that knows the name takes six.
 - **Merges,** which are 42% of jgit's pushes and most of rails'. Half of the trees that they are compared with are not delta bases, so they read the oldest header (100 to 300 kB), the trees' index and the trees' chunks.
   Reading those by slices took 21 round trips at p90.
-- **A depth-1 clone** needs a lookup and a locator page for each object of the tip that a commit has restored from outside the tip index.
 - **CPU follows requests and thread wake-ups, not bytes.** A cold push makes 15 requests, and over half of its CPU is on the storage nodes, mostly for its writes.
 
 ## Next steps
 
-1. List in a header the older objects that its commits restore, and read their local indexes with the tip index. That would give a depth-1 clone 6 round trips.
-2. Put the local indexes and chunks of the tip's trees into the outline, so that a merge needs no whole header.
-3. Store in a commit's node the objects that it replaces. A depth-1 fetch still compares trees, and reads 1.2 to 1.6 MB.
-4. A fetch that searches for a new delta reads as much, which is the p90 of a fetch from 10 behind.
-5. `TreeDiffer` and `PathHistory` share `TreeChanges`, but keep their own loops over levels, since their trees have no numbers yet. `ObjectLoader` keeps its single reads, which use whole chunks.
-6. A segment without a directory, which includes all of formats 1 to 3, gets one only when a compaction rewrites it. No compaction becomes due for that alone.
+1. Put the local indexes and chunks of the tip's trees into the outline, so that a merge needs no whole header.
+2. Store in a commit's node the objects that it replaces. A depth-1 fetch still compares trees, and reads 1.2 to 1.6 MB.
+3. A fetch that searches for a new delta reads as much, which is the p90 of a fetch from 10 behind.
+4. `ObjectLoader` keeps its single reads, which use whole chunks. Delta resolution, recovery and the readers of a loaded batch call them.
+5. A segment without a directory, which includes all of formats 1 to 3, gets one only when a compaction rewrites it. No compaction becomes due for that alone.
