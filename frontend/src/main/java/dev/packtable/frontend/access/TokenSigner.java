@@ -48,8 +48,8 @@ public final class TokenSigner {
     /** No quarantine has this ID, since an ID starts with its creation time. */
     private static final String CLOSED_QUARANTINE_ID = "0".repeat(32);
 
-    /** One git command presents its token at least four times. The cache holds this many characters of tokens. */
-    private static final int MAX_CACHED_TOKEN_LENGTH = 256 << 10;
+    /** One git command presents its token at least four times. The cache holds this many characters: about 6,000 tokens. */
+    private static final int MAX_CACHED_TOKEN_LENGTH = 2 << 20;
 
     /** Compares in constant time, so a lookup reveals nothing of a cached signature. */
     private record TokenKey(String token) {
