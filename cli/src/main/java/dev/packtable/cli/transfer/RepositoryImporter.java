@@ -56,7 +56,7 @@ public final class RepositoryImporter {
             recordCancelledRename(record, _ -> true);
         }
         ObjectFormat format = ApiClient.getObjectFormat(content.description());
-        JsonNode created = createStagingRepository(source, format, target);
+        JsonNode created = createStagingRepository(source, content, target);
         RepositoryName stagingName = ApiClient.getName(created);
         try {
             GitTransport staging = new GitTransport(api, stagingName, format);
@@ -137,7 +137,8 @@ public final class RepositoryImporter {
     }
 
     /** Each attempt has a name of its own, so that it can never publish what a concurrent import is still building. */
-    private JsonNode createStagingRepository(SourceRepository source, ObjectFormat format, @Nullable TargetPool target)
+    private JsonNode createStagingRepository(
+            SourceRepository source, SourceRepository.Content content, @Nullable TargetPool target)
             throws IOException, InterruptedException {
         String id = source.id();
         RepositoryName name = new RepositoryName(getStagingPrefix(source) + UUID.randomUUID());
@@ -146,7 +147,12 @@ public final class RepositoryImporter {
             // The default branch cannot be deleted, and the fork may have to lose any branch that it inherits.
             fields.putAll(DefaultBranch.createPlaceholder().toFields());
         } else {
-            fields.putAll(ApiClient.formatCreationFields(format));
+            fields.putAll(ApiClient.formatCreationFields(ApiClient.getObjectFormat(content.description())));
+            DefaultBranch branch = DefaultBranch.parse(content.description());
+            if (content.refs().containsKey(branch.getRefName())) {
+                // The push stores the tip of the default branch apart, for depth-1 clones.
+                fields.putAll(branch.toFields());
+            }
         }
         if (id != null) {
             fields.put("id", id);
