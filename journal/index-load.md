@@ -52,3 +52,19 @@ tell a local index from other chunks, so those were not counted alone.
 
 Reading no rows would take more scans: a thin pack's bases are needed before its objects' IDs are known. That would add work
 to improve a ratio whose numerator is 11,000 rows, so it was not built.
+
+## Sustained pushes
+
+Once [the collapse](push-overload.md) had ended, 3,000 pushes a second offered into one repository gave 1,740. The three nodes of the pool's index tablet, with 2 cores each, were saturated at about
+65,000 rows a second, which is 40 per push. Seeks took 32% of their CPU and commits 18%. The split for load never came: it needed 300,000 keys a second, cut at the middle of the tablet's bytes,
+and nothing moved a tablet for its load.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Spread which pools? | Those that are hot for several seconds | All, by a salt: every small push would pay, as above. |
+| Where to cut? | At the median of a sample of the requested rows, if it also divides the next sample | By bytes: a small hot pool beside a large cold one stays whole. Without the second sample, each import would leave tablets that spread nothing. |
+| When? | Above 30,000 keys a second on one replica, and up to two hot tablets per node | A ratio to the mean load: on 9 nodes, three saturated ones are only at 3. |
+| Which moves? | A pass of its own, by rate, whose tablets the balancing of bytes leaves alone | One sum of bytes and rate: rates vary, so cold tablets [would move too](tablet-balancing.md). |
+
+With 9 storage nodes of 4 cores and [12,100 pushes a second](push-overload.md#on-128-cores), every node read between 1.7 and 5.0 million rows in 2 minutes. The rate without this change was not measured there.
+Tablets never merge, so a pool that was hot once keeps its extra requests per push.
