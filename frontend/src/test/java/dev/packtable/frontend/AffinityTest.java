@@ -3,6 +3,7 @@ package dev.packtable.frontend;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.affinity.AffinityConfig;
 import dev.packtable.frontend.request.RequestTracker;
@@ -113,16 +114,54 @@ final class AffinityTest extends FrontendTestBase {
     }
 
     @Test
-    void relaysRateLimitOfPeer() throws Exception {
+    void admittedFetchFinishesWhenPeersPartOfTheLimitIsUsedUp() throws Exception {
         startZone();
+        runGit("clone -q --bare " + getUrl(other) + " copy");
+        String commitId = commitFile("file", "content");
+        runGit("-C work push -q " + getUrl(other) + " main");
         preferred
-                .callApi("PUT", "/limits/subjects/admin", "{'requests_per_second': 0}")
+                .callApi("PUT", "/limits/subjects/user-1", "{'requests_per_second': 0.0001}")
                 .assertStatus(200);
+        String token = TestFrontend.createToken(Permission.READ, "acme/app");
+        byte[] fetch = TestFrontend.encodeLines("want " + commitId, "0000", "have " + UNKNOWN_ID, "done")
+                .getBytes(ISO_8859_1);
+        String[] headers = {"Content-Type", "application/x-git-upload-pack-request"};
+        String path = "/acme/app.git/git-upload-pack";
+        while (preferred.send(token, "POST", path, fetch, headers).getText().contains("PACK")) {
+            assertThat(countRequests(preferred, "fetch")).isLessThan(100);
+        }
 
-        assertThat(requestPushAdvertisement(other).assertStatus(429).getHeader("Retry-After"))
-                .isNotEmpty();
+        assertThat(other.send(token, "POST", path, fetch, headers)
+                        .assertStatus(200)
+                        .getText())
+                .contains("PACK");
 
-        assertThat(countForwards("refused")).isZero();
+        assertThat(countForwards("refused")).isOne();
+    }
+
+    @Test
+    void blockAppliesToForwardedRequestsAndUsageCountsEachOnce() throws Exception {
+        startZone();
+        String token = TestFrontend.createToken(Permission.WRITE, "acme/app");
+        long byteCount = other.sendGet(token, PUSH_ADVERTISEMENT)
+                .assertStatus(200)
+                .getText()
+                .length();
+        for (TestFrontend member : List.of(preferred, other)) {
+            member.callApi("PUT", "/limits/subjects/user-1", "{'requests_per_second': 0}")
+                    .assertStatus(200);
+        }
+        TestFrontend.Response refusal = other.sendGet(token, PUSH_ADVERTISEMENT).assertStatus(429);
+        assertThat(refusal.getHeader("Retry-After")).isNotEmpty();
+        assertThat(countForwards("refused")).isOne();
+
+        // A front end publishes its usage when it stops.
+        zone.forEach(TestFrontend::close);
+
+        waitUntil(() -> readUsage("user-1").path("sent_bytes").asLong()
+                >= byteCount + refusal.getText().length());
+        assertThat(readUsage("user-1").path("request_count").asInt()).isEqualTo(2);
+        assertThat(readUsage("user-1").path("refusal_count").asInt()).isOne();
     }
 
     @Test
@@ -339,6 +378,15 @@ final class AffinityTest extends FrontendTestBase {
         } catch (Exception e) {
             throw new AssertionError(e);
         }
+    }
+
+    private JsonNode readUsage(String subject) throws Exception {
+        JsonNode usage = frontend.callApi("GET", "/usage?by=subject", "").getJson();
+        return usage.path("entries")
+                .valueStream()
+                .filter(entry -> entry.path("key").asText().equals(subject))
+                .findFirst()
+                .orElse(usage.path("missing"));
     }
 
     private String getUrl(TestFrontend member) {

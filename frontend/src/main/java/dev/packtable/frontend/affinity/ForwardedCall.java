@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one request to a peer, and relays a successful response. A refusal is left to this front end to repeat, unless
- * it is due to a rate limit or to slow storage.
+ * it is due to slow storage. That includes a 429: the requests of one command reach several front ends, and a front end's part
+ * of a rate limit leaves room only for the commands that it has admitted itself.
  *
  * <p>A read can be served again until the client has a part of the response. The body of a push is sent only after the peer's
  * {@code 100 Continue}. Until then it cannot take effect there, and from then on a failure leaves its outcome unknown.
@@ -159,7 +160,7 @@ final class ForwardedCall {
         } else if (status.code() == Problem.UNAVAILABLE) {
             peer.recordSlowness(System.nanoTime(), "it answered " + status);
         }
-        if (status.code() == Problem.TOO_MANY_REQUESTS || (status.code() == Problem.UNAVAILABLE && isStorageSlow)) {
+        if (status.code() == Problem.UNAVAILABLE && isStorageSlow) {
             exchange.setStatus(status.code());
             exchange.setHeader(HttpHeaderNames.RETRY_AFTER, response.headers().get(HttpHeaderNames.RETRY_AFTER));
             relayResponse(connection, response);

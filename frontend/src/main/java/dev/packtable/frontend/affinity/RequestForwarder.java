@@ -158,16 +158,19 @@ public final class RequestForwarder {
         if (forwardHeader == null) {
             return false;
         }
-        PoolLoad load = acceptForwardedRequest(forwardHeader);
+        PoolLoad load = acceptForwardedRequest(exchange, forwardHeader);
         exchange.setHeader(COST_HEADER, load.getMeanCostNanos());
         serveLocally(exchange, handler, exchange.getRequestBody(), load);
         return true;
     }
 
-    private PoolLoad acceptForwardedRequest(String header) {
+    private PoolLoad acceptForwardedRequest(Exchange exchange, String header) {
         String[] fields = header.split(" ", 2);
-        if (!MessageDigest.isEqual(secret, fields[0].getBytes(ISO_8859_1))
-                || !acceptsForwardedRequests.getAsBoolean()) {
+        boolean isFromPeer = MessageDigest.isEqual(secret, fields[0].getBytes(ISO_8859_1));
+        if (isFromPeer) {
+            exchange.setFailureReportedBySender();
+        }
+        if (!isFromPeer || !acceptsForwardedRequests.getAsBoolean()) {
             throw new ProblemException(
                     HttpResponseStatus.MISDIRECTED_REQUEST.code(),
                     "this front end does not take the forwarded request");
@@ -241,9 +244,11 @@ public final class RequestForwarder {
         if (outcome != Outcome.RELAYED) {
             return false;
         }
-        // The peer has logged the request, and has counted it in the usage and against the rate limits.
         exchange.getRequest().setKind("forward");
-        exchange.getRequest().getUsage().setExempt();
+        if (exchange.getRequest().getStatus() == HttpResponseStatus.OK.code()) {
+            // The peer has logged the request, and has counted it in the usage and against the rate limits.
+            exchange.getRequest().getUsage().setExempt();
+        }
         return true;
     }
 }

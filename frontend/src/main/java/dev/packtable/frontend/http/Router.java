@@ -102,6 +102,9 @@ public final class Router {
     }
 
     private static void reportProblem(Exchange exchange, Problem problem) {
+        if (exchange.isFailureReportedBySender()) {
+            exchange.getRequest().setReportedElsewhere();
+        }
         if (exchange.isCommitted() || problem.status() == Problem.CLIENT_DISCONNECTED) {
             exchange.abort();
             return;

@@ -45,6 +45,7 @@ public final class ActiveRequest {
     private String kind = "other";
     private int status = 200;
     private String detail = "";
+    private boolean isReportedElsewhere;
 
     private volatile long stallStartNanos = NOT_STALLED;
     private final AtomicLong pastStallNanos = new AtomicLong();
@@ -164,6 +165,16 @@ public final class ActiveRequest {
 
     public void setStatus(int status) {
         this.status = status;
+    }
+
+    /** Omits the request from the usage and the log, even if it has failed. */
+    public void setReportedElsewhere() {
+        isReportedElsewhere = true;
+        usage.setExempt();
+    }
+
+    boolean isReportedElsewhere() {
+        return isReportedElsewhere;
     }
 
     String getDetail() {

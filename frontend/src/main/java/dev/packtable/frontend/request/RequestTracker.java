@@ -108,7 +108,9 @@ public final class RequestTracker {
 
     private static void logRequest(ActiveRequest request, String target, long elapsedNanos) {
         int status = request.getStatus();
-        Level level = status < Problem.BAD_REQUEST || status == Problem.UNAUTHORIZED ? Level.DEBUG : Level.INFO;
+        Level level = status < Problem.BAD_REQUEST || status == Problem.UNAUTHORIZED || request.isReportedElsewhere()
+                ? Level.DEBUG
+                : Level.INFO;
         if (LOG.isEnabledForLevel(level)) {
             String text = CONTROL_CHARACTER
                     .matcher(target + " " + request.getDetail())
