@@ -23,7 +23,8 @@ final class RequestExecutor implements RequestThreads {
     private static final long MAX_SMALL_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final RunRate RUN_RATE = new RunRate(System.nanoTime());
-    private static final ThreadLocal<CpuMeter> CARRIER_METER = ThreadLocal.withInitial(CpuMeter::new);
+    private static final ThreadLocal<RunMeter> CARRIER_METER =
+            ThreadLocal.withInitial(RunMeter::createForCurrentThread);
 
     /** The admission slots and queues of their requests bound the number of these threads. */
     private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(
@@ -40,7 +41,7 @@ final class RequestExecutor implements RequestThreads {
     /** The JDK submits the same object for each run of one virtual thread, and the main thread's is the first. */
     private volatile @Nullable Runnable mainContinuation;
 
-    private volatile @Nullable CpuMeter mainCarrierMeter;
+    private volatile @Nullable RunMeter mainCarrierMeter;
     private @Nullable Executor firstRunExecutor;
 
     RequestExecutor(ActiveRequest request, RequestUsage usage) {
@@ -95,9 +96,9 @@ final class RequestExecutor implements RequestThreads {
 
     /** Charges the CPU time of the main thread's current run. Only that thread may call it. */
     void chargeMainThread() {
-        CpuMeter meter = mainCarrierMeter;
+        RunMeter meter = mainCarrierMeter;
         if (meter != null) {
-            meter.chargeTo(usage);
+            usage.addCpuNanos(meter.measureRunNanos());
         }
     }
 
@@ -110,7 +111,7 @@ final class RequestExecutor implements RequestThreads {
         if (mainContinuation == null) {
             mainContinuation = continuation;
             if (firstRunExecutor != null && isLightlyLoaded) {
-                firstRunExecutor.execute(() -> runContinuation(continuation, new CpuMeter()));
+                firstRunExecutor.execute(() -> runContinuation(continuation, RunMeter.createForCurrentThread()));
                 return;
             }
         }
@@ -125,11 +126,12 @@ final class RequestExecutor implements RequestThreads {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void runContinuation(Runnable continuation, CpuMeter meter) {
+    private void runContinuation(Runnable continuation, RunMeter meter) {
         if (continuation == mainContinuation) {
             mainCarrierMeter = meter;
         }
+        meter.startRun();
         continuation.run();
-        meter.chargeTo(usage);
+        usage.addCpuNanos(meter.measureRunNanos());
     }
 }
