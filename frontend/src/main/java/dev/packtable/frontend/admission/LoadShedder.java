@@ -63,7 +63,7 @@ public final class LoadShedder {
         return detector.isOverloaded();
     }
 
-    /** Returns whether to serve a new connection that has waited {@code delayNanos}, with {@code queuedCount} others behind it. */
+    /** Returns whether to serve a new connection that has waited {@code delayNanos}, with {@code queuedCount} others of its address behind it. */
     public boolean admitConnection(long delayNanos, int queuedCount) {
         arrivalCount.increment();
         detector.recordDelay(delayNanos);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The new connections of one event loop, before their handshakes. Only that loop may use it. It starts a few per iteration,
@@ -18,10 +19,17 @@ import java.util.function.BooleanSupplier;
 final class ConnectionQueue {
     static final int STARTS_PER_ITERATION = 4;
 
+    /** An address with this many queued connections starts one per iteration, while another address has started any recently. */
+    static final int MIN_FLOOD_COUNT = 16;
+
+    /** "Recently" is within this many starts. */
+    static final int MAX_EXCLUSIVE_START_COUNT = 4_096;
+
     private final Executor nextIteration;
     private final LinkedHashMap<InetAddress, Queue<BooleanSupplier>> startersByAddress = new LinkedHashMap<>();
     private boolean isScheduled;
-    private int queuedCount;
+    private @Nullable InetAddress lastAddress;
+    private int remainingSharedStartCount;
 
     /** {@code nextIteration} runs a task after the loop has served its sockets again. */
     ConnectionQueue(Executor nextIteration) {
@@ -33,14 +41,14 @@ final class ConnectionQueue {
         startersByAddress
                 .computeIfAbsent(clientAddress, _ -> new ArrayDeque<>())
                 .add(starter);
-        queuedCount++;
         if (!isScheduled) {
             startConnections(1);
         }
     }
 
-    int getQueuedCount() {
-        return queuedCount;
+    int getQueuedCount(InetAddress clientAddress) {
+        Queue<BooleanSupplier> starters = startersByAddress.get(clientAddress);
+        return starters == null ? 0 : starters.size();
     }
 
     private void startConnections(int maxCount) {
@@ -48,15 +56,26 @@ final class ConnectionQueue {
         while (startedCount < maxCount && !startersByAddress.isEmpty()) {
             Map.Entry<InetAddress, Queue<BooleanSupplier>> next = requireNonNull(startersByAddress.pollFirstEntry());
             BooleanSupplier starter = next.getValue().remove();
-            queuedCount--;
             if (!next.getValue().isEmpty()) {
                 startersByAddress.put(next.getKey(), next.getValue());
             }
-            startedCount += starter.getAsBoolean() ? 1 : 0;
+            if (starter.getAsBoolean()) {
+                boolean isShared = recordStart(next.getKey());
+                startedCount = isShared && next.getValue().size() >= MIN_FLOOD_COUNT ? maxCount : startedCount + 1;
+            }
         }
         isScheduled = startedCount == maxCount;
         if (isScheduled) {
             nextIteration.execute(() -> startConnections(STARTS_PER_ITERATION));
         }
+    }
+
+    /** Returns whether another address has started a connection recently. */
+    private boolean recordStart(InetAddress address) {
+        boolean isOtherAddress = lastAddress != null && !lastAddress.equals(address);
+        remainingSharedStartCount =
+                isOtherAddress ? MAX_EXCLUSIVE_START_COUNT : Math.max(0, remainingSharedStartCount - 1);
+        lastAddress = address;
+        return remainingSharedStartCount > 0;
     }
 }

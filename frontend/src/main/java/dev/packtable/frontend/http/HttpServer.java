@@ -21,6 +21,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -48,7 +49,7 @@ public final class HttpServer implements AutoCloseable {
     /** Decides before the TLS handshake whether to serve a new connection. */
     @FunctionalInterface
     public interface ConnectionFilter {
-        /** The connection has waited {@code delayNanos} for its event loop, for which {@code queuedCount} others still wait. */
+        /** The connection has waited {@code delayNanos} for its event loop, for which {@code queuedCount} others of its client address still wait. */
         boolean admitConnection(long delayNanos, int queuedCount);
     }
 
@@ -140,7 +141,8 @@ public final class HttpServer implements AutoCloseable {
         }
         channel.closeFuture().addListener(_ -> connectionPermits.release());
         ConnectionQueue queue = requireNonNull(connectionQueues.get(channel.eventLoop()));
-        queue.addConnection(client.getAddress(), () -> tryStartConnection(channel, queue.getQueuedCount()));
+        InetAddress address = client.getAddress();
+        queue.addConnection(address, () -> tryStartConnection(channel, queue.getQueuedCount(address)));
     }
 
     private boolean tryStartConnection(Channel channel, int queuedCount) {

@@ -24,12 +24,30 @@ final class ConnectionQueueTest {
 
         iterations.remove().run();
 
-        assertThat(started).hasSize(1 + ConnectionQueue.STARTS_PER_ITERATION).contains("10.0.0.2");
+        assertThat(started).containsExactly("10.0.0.1", "10.0.0.1", "10.0.0.2", "10.0.0.1");
         while (!iterations.isEmpty()) {
             iterations.remove().run();
         }
         addConnection("10.0.0.3", true);
         assertThat(started).hasSize(102);
+    }
+
+    @Test
+    void floodStartsOnePerIterationOnlyWhileAnotherAddressIsActive() {
+        addConnection("10.0.0.2", true);
+        for (int i = 0; i < 2 * ConnectionQueue.MAX_EXCLUSIVE_START_COUNT; i++) {
+            addConnection("10.0.0.1", true);
+        }
+        assertThat(queue.getQueuedCount(InetAddress.ofLiteral("10.0.0.2"))).isZero();
+
+        for (int i = 1; i <= ConnectionQueue.MAX_EXCLUSIVE_START_COUNT; i++) {
+            iterations.remove().run();
+            assertThat(started).hasSize(1 + i);
+        }
+        iterations.remove().run();
+
+        assertThat(started)
+                .hasSize(1 + ConnectionQueue.MAX_EXCLUSIVE_START_COUNT + ConnectionQueue.STARTS_PER_ITERATION);
     }
 
     @Test
