@@ -227,6 +227,24 @@ final class FileReadsApiTest extends FrontendTestBase {
                 .hasSize(7);
     }
 
+    /** The last deleted file takes the slot of the first, which is before that of the equally similar second one. */
+    @Test
+    void breaksTieOfRenamesBySlotOfCandidate() throws Exception {
+        String common = "common line\n".repeat(20);
+        for (String name : List.of("a", "b", "c", "d", "e")) {
+            files.put("tie/" + name, new File("100644", (name.matches("[be]") ? common : "") + name + "\n"));
+        }
+        pushFiles("before");
+        files.keySet().removeIf(path -> path.startsWith("tie/"));
+        files.put("tie/new", new File("100644", common + "n\n"));
+        pushFiles("after");
+
+        assertThat(String.join(
+                        "", read("diff?base=before&revision=after").getJson().findValuesAsText("patch")))
+                .contains("rename from tie/e")
+                .isEqualTo(readScriptBytes("git diff --full-index before after"));
+    }
+
     private void clearCaches() throws Exception {
         frontend.send(TestFrontend.ADMIN_TOKEN, "DELETE", "/cache", new byte[0]).assertStatus(204);
     }

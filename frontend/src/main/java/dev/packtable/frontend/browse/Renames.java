@@ -5,9 +5,12 @@ import static dev.packtable.frontend.browse.SimilarityScorer.MIN_RENAME_SCORE;
 
 import dev.packtable.frontend.browse.SimilarityScorer.LimitException;
 import dev.packtable.store.TreeEntry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +28,7 @@ import org.eclipse.jgit.lib.FileMode;
 
 /**
  * Pairs deleted and added files in git's three passes: equal content, then equal names, then the highest similarity.
- * Breaks ties by path, as {@code git diff} does. {@code git merge} breaks them by the order of a hash table, so the
+ * Breaks ties as {@code git diff} does. {@code git merge} breaks them by the order of a hash table, so the
  * deleted files that a tie or a limit affects are reported as ambiguous. Serves one call. Not thread-safe.
  */
 final class Renames {
@@ -39,6 +42,10 @@ final class Renames {
     private static final long MAX_PAIR_COUNT = 1_000_000;
 
     private record Candidate(PathChange deletion, PathChange addition, int score) {
+        boolean isSimilar() {
+            return score >= MIN_RENAME_SCORE;
+        }
+
         /** An equal name decides between equal scores. */
         int getPriority() {
             return 2 * score + (getName(deletion).equals(getName(addition)) ? 1 : 0);
@@ -194,12 +201,18 @@ final class Renames {
         List<Candidate> candidates = new ArrayList<>();
         Set<Candidate> tiedWithDropped = new HashSet<>();
         for (PathChange addition : additions) {
-            List<Candidate> matches = findCandidates(sources, List.of(addition), MIN_RENAME_SCORE);
-            matches.sort(bestFirst);
-            int keptCount = Math.min(matches.size(), MAX_SIMILAR_CANDIDATE_COUNT);
-            for (Candidate match : matches.subList(0, keptCount)) {
+            List<Candidate> scored = findCandidates(sources, List.of(addition), /* minScore= */ 0);
+            List<Candidate> matches = scored.stream()
+                    .filter(Candidate::isSimilar)
+                    .sorted(bestFirst)
+                    .toList();
+            if (matches.isEmpty()) {
+                continue;
+            }
+            for (Candidate match : selectBestCandidates(scored)) {
                 candidates.add(match);
-                if (keptCount < matches.size() && matches.get(keptCount).getPriority() == match.getPriority()) {
+                if (matches.size() > MAX_SIMILAR_CANDIDATE_COUNT
+                        && matches.get(MAX_SIMILAR_CANDIDATE_COUNT).getPriority() == match.getPriority()) {
                     tiedWithDropped.add(match);
                 }
                 if (tiedCopies.contains(addition)) {
@@ -215,6 +228,30 @@ final class Renames {
                     .forEach(candidate -> ambiguousDeletions.add(candidate.deletion()));
             pairTiedCandidates(tied.stream().filter(this::isAvailable).toList());
         }
+    }
+
+    /**
+     * Returns the most similar of one added file's {@code candidates}, in the order that breaks git's ties. Git has a fixed number of slots, and
+     * a better candidate takes the first slot of the worst, so that order also depends on the candidates that are not similar.
+     */
+    private static List<Candidate> selectBestCandidates(List<Candidate> candidates) {
+        List<Candidate> slots = new ArrayList<>();
+        IntList priorities = new IntArrayList();
+        for (Candidate candidate : candidates) {
+            int priority = candidate.getPriority();
+            if (slots.size() < MAX_SIMILAR_CANDIDATE_COUNT) {
+                slots.add(candidate);
+                priorities.add(priority);
+            } else {
+                int worstPriority = Collections.min(priorities);
+                if (priority > worstPriority) {
+                    int slot = priorities.indexOf(worstPriority);
+                    slots.set(slot, candidate);
+                    priorities.set(slot, priority);
+                }
+            }
+        }
+        return slots.stream().filter(Candidate::isSimilar).toList();
     }
 
     private void pairTiedCandidates(List<Candidate> candidates) {
