@@ -46,7 +46,10 @@ SHA-1 is within 2.3% of the commit before, and SHA-256 takes 1.04 and 1.01 times
 only the means resolve 3%. The figures include JIT compilation. The processor has SHA instructions for both functions.
 
 django/django, converted with `git fast-export | git fast-import` (572,052 objects, 532 refs), went through import (17 s), fork, clone, 20
-pushes, GC, compaction, `verify`, a mirror clone with a static pack, and `git fsck --strict` of git 2.56. The refs were equal.
+pushes, GC, compaction, `verify`, a mirror clone with a static pack, and `git fsck --strict` of git 2.56. The refs were equal. A generated
+SHA-256 history of 8 million objects was imported through a front end with 2 GiB of heap.
+
+`GIT_DEFAULT_HASH=sha256 bin/packtable-bench chaos` passed seed 1 with the fixes below: 173,818 operations, 19,561 acknowledged pushes and 47 faults.
 
 ## What went wrong
 
@@ -59,6 +62,8 @@ pushes, GC, compaction, `verify`, a mirror clone with a static pack, and `git fs
 
 ## Next steps
 
+- Neither the simulation nor the chaos run has both formats in one cluster. `FormatHintsTest` and `ObjectFormatTest` do.
+- The mix is not measured for SHA-1 repositories in a cluster that also has SHA-256 ones, where a front end reads each name once in 10 minutes.
 - The warm-up of a front end has only SHA-1 requests. The first SHA-256 ones will deoptimize some code; that is not measured.
 - The benchmark's scenarios that use JGit (`duplicates`, the JGit server) work only for SHA-1.
 - The store's unit tests use JGit as their client, and so SHA-1. The simulation and the system tests cover SHA-256.
