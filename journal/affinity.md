@@ -59,9 +59,18 @@ Reading runs of chunks from a peer's cache was not built. It replaces a read fro
  **The rule for slow pushes has a flaw:** if the pool's Raft leader is the slow part, every sender gives up its peers.
 The pushes then spread over all front ends and stop forming batches, just when the leader needs batches most.
 
+## Slow storage
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| How does a sender tell a slow peer from slow storage? | By a vote among the pool's first front ends: a slow minority is replaced, and a slow majority is kept | The peer declines when its reads are slow: then all decline together. |
+| Who serves the advertisement before a push? | The pool's preferred front ends | A read of only the token's refs: it is not shared, so the leader would get one per push. |
+| Who answers a peer's 429? | It is relayed. | Repeating it locally would charge a second front end's share of the limit. |
+
+[The result](push-overload.md) includes other changes.
+
 ## Next steps
 
-- Tell a slow peer from slow storage, for example by letting the peer decline when it alone cannot reach the pool, and drop the rule for slow pushes.
 - Count a pool's maintenance in its load. It runs where the pushes are.
 - Forward commits with `on_current_tip`, which are combined per front end, and requests over SSH.
 - A peer that is slow, but answers within 400 ms, keeps its pools.
