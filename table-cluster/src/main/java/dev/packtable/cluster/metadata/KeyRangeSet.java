@@ -2,6 +2,7 @@ package dev.packtable.cluster.metadata;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.table.KeyRange;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A union of key ranges. Not thread-safe. */
 final class KeyRangeSet {
-    private static final int RANGE_OVERHEAD_BYTES = 144;
+    private static final int RANGE_OVERHEAD_BYTES = 160;
 
-    /** Neither overlapping nor adjacent. */
-    private final NavigableMap<ByteString, KeyRange> rangesByStart = new TreeMap<>(KeyRange.KEY_ORDER);
+    /** Neither overlapping nor adjacent. Arrays compare faster than {@link ByteString}s. */
+    private final NavigableMap<byte[], KeyRange> rangesByStart = new TreeMap<>(Arrays::compareUnsigned);
 
     private long heapBytes;
 
@@ -24,7 +25,8 @@ final class KeyRangeSet {
     /** Returns the lowest key of {@code range} that this set lacks, or null if it lacks none. */
     @Nullable
     ByteString findFirstMissingKey(KeyRange range) {
-        Map.Entry<ByteString, KeyRange> floor = rangesByStart.floorEntry(range.start());
+        Map.Entry<byte[], KeyRange> floor =
+                rangesByStart.floorEntry(range.start().toByteArray());
         if (floor == null || !floor.getValue().contains(range.start())) {
             return range.start();
         }
@@ -33,11 +35,15 @@ final class KeyRangeSet {
     }
 
     void add(KeyRange range) {
-        Map.Entry<ByteString, KeyRange> floor = rangesByStart.floorEntry(range.start());
-        ByteString start =
-                floor != null && reaches(floor.getValue().end(), range.start()) ? floor.getKey() : range.start();
+        Map.Entry<byte[], KeyRange> floor =
+                rangesByStart.floorEntry(range.start().toByteArray());
+        ByteString start = floor != null && reaches(floor.getValue().end(), range.start())
+                ? floor.getValue().start()
+                : range.start();
         ByteString end = range.end();
-        for (Iterator<KeyRange> ranges = rangesByStart.tailMap(start).values().iterator(); ranges.hasNext(); ) {
+        for (Iterator<KeyRange> ranges =
+                        rangesByStart.tailMap(start.toByteArray()).values().iterator();
+                ranges.hasNext(); ) {
             KeyRange next = ranges.next();
             if (!reaches(end, next.start())) {
                 break;
@@ -49,7 +55,7 @@ final class KeyRangeSet {
             heapBytes -= estimateHeapBytes(next);
         }
         KeyRange merged = new KeyRange(start, end);
-        rangesByStart.put(start, merged);
+        rangesByStart.put(start.toByteArray(), merged);
         heapBytes += estimateHeapBytes(merged);
     }
 
@@ -59,6 +65,6 @@ final class KeyRangeSet {
     }
 
     private static long estimateHeapBytes(KeyRange range) {
-        return (long) RANGE_OVERHEAD_BYTES + range.start().size() + range.end().size();
+        return RANGE_OVERHEAD_BYTES + 2L * range.start().size() + range.end().size();
     }
 }

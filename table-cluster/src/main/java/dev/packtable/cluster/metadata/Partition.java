@@ -98,6 +98,14 @@ final class Partition {
             return List.of();
         }
         if (range.getVersion() < loadedAfterVersion) {
+            if (keyRange.isSingleKey()) {
+                MetadataCell cell = findCell(keyRange.start());
+                if (cell != null) {
+                    return selectIfNewer(cell, range, limit);
+                }
+                loadedRanges.add(keyRange);
+                return List.of();
+            }
             prefetch();
             loadMatches(range, keyRange, limit, maxBytes);
         }
@@ -107,9 +115,20 @@ final class Partition {
     /** Like {@link #findNewer}, but returns null instead of reading the store. */
     @Nullable
     List<MetadataCell> findNewerIfLoaded(VersionedRange range, int limit) {
-        boolean isLoaded = range.getVersion() >= loadedAfterVersion
-                || loadedRanges.findFirstMissingKey(new KeyRange(range.getStart(), range.getEnd())) == null;
+        KeyRange keyRange = new KeyRange(range.getStart(), range.getEnd());
+        if (keyRange.isSingleKey()) {
+            MetadataCell cell = cells.findCell(keyRange.start());
+            if (cell != null) {
+                return selectIfNewer(cell, range, limit);
+            }
+        }
+        boolean isLoaded =
+                range.getVersion() >= loadedAfterVersion || loadedRanges.findFirstMissingKey(keyRange) == null;
         return isLoaded ? cells.findNewer(range, limit) : null;
+    }
+
+    private static List<MetadataCell> selectIfNewer(MetadataCell cell, VersionedRange range, int limit) {
+        return limit > 0 && cell.getVersion() > range.getVersion() ? List.of(cell) : List.of();
     }
 
     /** Reads growing pages of both stored indexes in turn, so it costs the lesser of the cells in the range and the newer ones. */
@@ -120,11 +139,6 @@ final class Partition {
         for (long pageSize = isSelectiveVersion ? PREFETCH_CELL_COUNT : limit; ; pageSize *= 4) {
             ByteString missingKey = loadedRanges.findFirstMissingKey(keyRange);
             if (missingKey == null) {
-                return;
-            }
-            if (keyRange.isSingleKey()) {
-                findCell(missingKey);
-                loadedRanges.add(keyRange);
                 return;
             }
             if (!missingKey.equals(keyRange.start())
@@ -160,17 +174,28 @@ final class Partition {
         return cell;
     }
 
-    /** Loads the first stored cells of {@code range}, until they reach {@code maxCount} or add {@code maxBytes} to the heap. */
+    /**
+     * Loads the first stored cells of {@code range}, until they reach {@code maxCount} or add {@code maxBytes} to the heap. It also
+     * records the gap from the end of the range to the next stored key with the same first byte. Callers put a cell's kind there, so the
+     * queries for a rare kind soon need no seek.
+     */
     private void loadPage(KeyRange range, long maxCount, long maxBytes) {
         long initialBytes = cells.getHeapBytes();
+        ByteString scanEnd = range.end().size() > 1
+                ? KeyRange.ofPrefix(range.end().substring(0, 1)).end()
+                : range.end();
         var page = new BiPredicate<byte[], byte[]>() {
             long count;
 
-            ByteString end = range.end();
+            ByteString end = scanEnd;
 
             @Override
             public boolean test(byte[] storeKey, byte[] value) {
                 ByteString key = StateKeys.decodeCellKey(storeKey);
+                if (!range.contains(key)) {
+                    end = key;
+                    return false;
+                }
                 if (!changes.containsKey(key)) {
                     cells.put(StateKeys.decodeCell(key, value));
                 }
@@ -182,7 +207,7 @@ final class Partition {
                 return !isFull;
             }
         };
-        store.scan(keys.ofCell(range.start()), keys.ofRangeEnd(range.end()), page);
+        store.scan(keys.ofCell(range.start()), keys.ofRangeEnd(scanEnd), page);
         loadedRanges.add(new KeyRange(range.start(), page.end));
     }
 

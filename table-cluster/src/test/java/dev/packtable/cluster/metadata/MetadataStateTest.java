@@ -100,6 +100,49 @@ class MetadataStateTest {
     }
 
     @Test
+    void emptyRangesBetweenTwoStoredKeysShareOneScan() {
+        // The first cells fill the prefetch.
+        IntStream.range(0, 40).forEach(id -> apply(createWrite(id, 1)));
+        MetadataWrite.Builder write = MetadataWrite.newBuilder();
+        write.addChangesBuilder().getPutBuilder().setKey(ByteString.copyFromUtf8("p500/a"));
+        apply(write);
+        writeCheckpoint();
+        AtomicInteger scanCount = new AtomicInteger();
+        state.close();
+        state = new MetadataState(
+                new StoreReader() {
+                    @Override
+                    public byte[] get(byte[] key) {
+                        return store.get(key);
+                    }
+
+                    @Override
+                    public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+                        scanCount.incrementAndGet();
+                        store.scan(start, end, visitor);
+                    }
+                },
+                GROUP_ID,
+                budget);
+        scanCount.set(0);
+
+        for (int member = 100; member < 1000; member++) {
+            KeyRange range = KeyRange.ofPrefix(ByteString.copyFromUtf8("p" + member + "/"));
+            MetadataRead.Builder read = MetadataRead.newBuilder();
+            read.addQueriesBuilder()
+                    .setLimit(10)
+                    .getRangeBuilder()
+                    .setStart(range.start())
+                    .setEnd(range.end());
+            assertThat(state.read(read.build()).getMatches(0).getCellsCount()).isEqualTo(member == 500 ? 1 : 0);
+        }
+
+        assertThat(scanCount)
+                .as("the prefetch, and one scan on each side of the key")
+                .hasValue(3);
+    }
+
+    @Test
     void emptyStateHasOneSnapshotChunk() {
         assertThat(takeSnapshot()).hasSize(1);
     }
