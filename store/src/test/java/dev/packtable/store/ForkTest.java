@@ -14,8 +14,13 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.WriteResult;
+import dev.packtable.table.memory.InMemoryContentTable;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +40,47 @@ class ForkTest {
                         .getFirst())
                 .extracting(cell -> RepositoryRecord.parseFrom(cell.value()).getName())
                 .containsExactlyInAnyOrder("test/upstream", "test/concurrent", "test/fork");
+    }
+
+    @Test
+    void creationAndForkWriteTwiceAndReadLittle(@TempDir Path directory) throws IOException {
+        List<String> calls = new ArrayList<>();
+        MetadataTable metadata = new InMemoryMetadataTable() {
+            @Override
+            public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
+                calls.add("read");
+                return super.read(partition, queries);
+            }
+
+            @Override
+            public synchronized WriteResult write(
+                    ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+                calls.add("write");
+                return super.write(partition, conditions, mutations);
+            }
+        };
+        StoreFixture fixture = new StoreFixture(directory);
+        try (RepositoryStore store = fixture.createStore(
+                new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata),
+                false,
+                ObjectHasher.DEFAULT)) {
+            Repository created = store.create(RepositorySettings.createDefault(StoreFixture.UPSTREAM));
+            assertThat(created.findSizeBytes()).hasValue(0);
+            assertThat(calls).containsExactly("write", "read", "write");
+            assertThat(created.getVersion())
+                    .isEqualTo(store.open(StoreFixture.UPSTREAM).getVersion());
+
+            ObjectId tip = fixture.history.createCommit(Map.of("a", "a"));
+            byte[] pack = fixture.history.createThinPack(List.of(tip), List.of());
+            assertThat(StoreFixture.pushPack(created, StoreFixture.MAIN, tip, pack))
+                    .isEqualTo(StoreFixture.UPDATED);
+            store.fork(StoreFixture.UPSTREAM, new RepositoryName("test/first"));
+            calls.clear();
+
+            assertThat(store.fork(StoreFixture.UPSTREAM, StoreFixture.FORK).findSizeBytes())
+                    .hasValue(fixture.history.sumReachableSizes(List.of(tip)));
+            assertThat(calls).containsExactly("read", "write", "read", "read", "write", "read");
+        }
     }
 
     /** Adds another member under the key of the first member that is written, just before that write. */

@@ -6,6 +6,7 @@ import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -14,11 +15,21 @@ import java.util.random.RandomGenerator;
 public record PoolSnapshot(PoolId id, Manifest manifest) {
     /** Returns the cells of a new, empty pool. */
     public static List<Mutation> listInitialCells(ObjectFormat format) {
-        ControlRecord control = ControlRecord.newBuilder()
+        return List.of(PoolCell.CONTROL.createPut(createControl(format)), PoolCell.NEXT_NUMBER.createPut(0L));
+    }
+
+    /** Returns what a read would find right after the write of {@link #listInitialCells}, which has {@code version}. */
+    public static PoolSnapshot ofNewPool(PoolId id, ObjectFormat format, long version) {
+        VersionedCell control = new VersionedCell(
+                PoolCell.CONTROL.getKey(), createControl(format).toByteString(), version);
+        return new PoolSnapshot(id, Manifest.EMPTY.advance(version, control, List.of()));
+    }
+
+    private static ControlRecord createControl(ObjectFormat format) {
+        return ControlRecord.newBuilder()
                 .setFormatVersion(Manifest.FORMAT_VERSION)
                 .setObjectFormat(Codecs.encodeFormat(format))
                 .build();
-        return List.of(PoolCell.CONTROL.createPut(control), PoolCell.NEXT_NUMBER.createPut(0L));
     }
 
     public ObjectFormat getObjectFormat() {

@@ -42,11 +42,14 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
     private record Checkpoint(RoaringBitmap objects, long sizeBytes, int unsavedCount) {}
 
     public long computeSize() {
-        return computeSize(ALL_REFS_SCOPE, state.getReachable());
+        return computeCheckpoint(ALL_REFS_SCOPE, state.getReachable()).sizeBytes();
     }
 
     /** Returns the total size of stored objects. */
     public long sumSizes(RoaringBitmap numbers) {
+        if (numbers.isEmpty()) {
+            return 0;
+        }
         ObjectLoader loader = state.getLoader();
         return loader.selectEntries(numbers).stream()
                 .gather(Gatherers.windowFixed(ObjectLoader.BATCH_SIZE))
@@ -67,10 +70,14 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
                 .sum();
     }
 
-    /** Gives a new fork this repository's checkpoint, without copying its bitmap. */
+    /** Gives a new fork this repository's checkpoint, without copying its bitmap. This process then knows the fork's size. */
     public void addToFork(PoolWrite write, MemberId fork) {
         try {
-            computeSize(INHERITED_REFS_SCOPE, state.computeInheritedReachable());
+            services.caches()
+                    .derived()
+                    .put(
+                            new CheckpointKey(fork, ALL_REFS_SCOPE),
+                            computeCheckpoint(INHERITED_REFS_SCOPE, state.computeInheritedReachable()));
         } catch (DataLossException | DanglingReferenceException e) {
             logUnknownSize(e);
         }
@@ -86,7 +93,8 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
     public Optional<SizeCheckpoint> writeForkCheckpoint() {
         try {
             RoaringBitmap objects = state.computeInheritedReachable();
-            return Optional.of(writeCheckpoint(objects, computeSize(INHERITED_REFS_SCOPE, objects)));
+            return Optional.of(writeCheckpoint(
+                    objects, computeCheckpoint(INHERITED_REFS_SCOPE, objects).sizeBytes()));
         } catch (DataLossException | DanglingReferenceException e) {
             logUnknownSize(e);
             return Optional.empty();
@@ -108,7 +116,7 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
                 .build();
     }
 
-    private long computeSize(long scope, RoaringBitmap objects) {
+    private Checkpoint computeCheckpoint(long scope, RoaringBitmap objects) {
         CheckpointKey key = new CheckpointKey(state.getId(), scope);
         Checkpoint base = Optional.ofNullable(services.caches().derived().getIfPresent(key))
                 .filter(cached -> isUsable(cached, objects))
@@ -121,8 +129,9 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
                 && trySave(scope, objects, sizeBytes)) {
             unsavedCount = 0;
         }
-        services.caches().derived().put(key, new Checkpoint(objects, sizeBytes, unsavedCount));
-        return sizeBytes;
+        Checkpoint checkpoint = new Checkpoint(objects, sizeBytes, unsavedCount);
+        services.caches().derived().put(key, checkpoint);
+        return checkpoint;
     }
 
     private Checkpoint readNearestCheckpoint(long scope, RoaringBitmap objects) {

@@ -196,6 +196,11 @@ final class NameRegistry {
 
     /** Points {@code name} to {@code id}. The write that gives the repository this name must require it to be unfenced. */
     Reservation reserve(RepositoryName name, MemberId id) {
+        // Most names are unused, so a read before this write would only add a round trip.
+        return tryReplace(name, /* expectedVersion= */ 0, id).orElseGet(() -> replaceReservation(name, id));
+    }
+
+    private Reservation replaceReservation(RepositoryName name, MemberId id) {
         Backoff backoff = new Backoff(runtime, "reserving the name " + name);
         for (int attempt = 0; ; attempt++, backoff.awaitRetry()) {
             Optional<Reservation> existing = readReservation(name);
@@ -237,10 +242,15 @@ final class NameRegistry {
     private Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, MemberId id) {
         long nonce = runtime.getRandom().nextLong();
         ByteString value = createRecord(id, nonce).build().toByteString();
-        return writeIfUnchanged(name, expectedVersion, new Mutation.Put(toKey(name), value))
-                        instanceof WriteResult.Applied applied
-                ? Optional.of(new Reservation(name, id, nonce, applied.version(), RefSnapshot.getDefaultInstance()))
-                : Optional.empty();
+        try {
+            return writeIfUnchanged(name, expectedVersion, new Mutation.Put(toKey(name), value))
+                            instanceof WriteResult.Applied applied
+                    ? Optional.of(new Reservation(name, id, nonce, applied.version(), RefSnapshot.getDefaultInstance()))
+                    : Optional.empty();
+        } catch (UnknownOutcomeException e) {
+            // A reservation alone changes nothing that a client can see.
+            throw new UnavailableException("storage did not confirm the reservation of the name " + name, e);
+        }
     }
 
     /** Removes a reservation whose repository has given up the name. */

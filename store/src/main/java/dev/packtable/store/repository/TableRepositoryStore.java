@@ -35,6 +35,7 @@ import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolSnapshot;
 import dev.packtable.store.pool.PoolTransaction;
@@ -65,6 +66,8 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,16 +199,22 @@ public final class TableRepositoryStore implements RepositoryStore {
             throw new NameTakenException(settings.name());
         }
         names.getFormatHints().announceFormat(format);
-        PoolTransaction.run(runtime, "creating " + settings.name(), _ -> {
+        VersionedCell recordCell = PoolTransaction.call(runtime, "creating " + settings.name(), _ -> {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
+            ByteString key = PoolCell.REPOSITORY.getKey(id.member());
+            ByteString value = addNameTimes(record, id, format).toByteString();
             List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells(format));
-            cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id, format), id.member()));
+            cells.add(new Mutation.Put(key, value));
             cells.add(EventMarks.markCreation(services, id, record));
             Deleter.addExpiryTimer(cells::add, id, record);
-            return services.metadata().write(id.pool(), reserved, cells).isApplied();
+            return services.metadata().write(id.pool(), reserved, cells) instanceof WriteResult.Applied(long version)
+                    ? Optional.of(new VersionedCell(key, value, version))
+                    : Optional.empty();
         });
-        return openAfterWrite(id, settings.name(), id.toBytes());
+        // The write has created the whole pool, so a read would return nothing else.
+        PoolSnapshot pool = PoolSnapshot.ofNewPool(id.pool(), format, recordCell.version());
+        return finishChange(new RepositoryState(services, new ObjectLoader(services, pool), recordCell));
     }
 
     @Override
@@ -517,13 +526,17 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .or(() -> names.findState(name, id))
                     .filter(found -> found.getCreatedAs().equals(createdAs))
                     .orElseThrow();
-            events.signalChange();
-            names.getHistory().resolveStart(state);
-            return toRepository(state);
+            return finishChange(state);
         } catch (UnavailableException | NoSuchElementException e) {
             throw new UnknownOutcomeException(
                     "the change was applied, but the repository could not be read afterwards", e);
         }
+    }
+
+    private Repository finishChange(RepositoryState state) {
+        events.signalChange();
+        names.getHistory().resolveStart(state);
+        return toRepository(state);
     }
 
     private RepositoryRecord addNameTimes(RepositoryRecord record, MemberId id, ObjectFormat format) {
