@@ -186,8 +186,6 @@ public final class EventFeed {
     /** Publishes the earlier changes first, since their events would otherwise follow the cursor. */
     private Page readEnd() {
         long startNanos = runtime.getMonotonicNanos();
-        boolean hasShardMarks = Parallel.map(runtime, shards, shard -> tryPublishShardMarks(shard, () -> true))
-                .contains(true);
         Outboxes.Poll poll;
         int publishedCount;
         do {
@@ -196,13 +194,23 @@ public final class EventFeed {
         } while (poll.isTruncated()
                 && publishedCount > 0
                 && runtime.getMonotonicNanos() - startNanos < BACKLOG_TIMEOUT.toNanos());
+        List<EventShard.Slice> ends = Parallel.map(runtime, shards, this::readShardEnd);
         return new Page(
                 List.of(),
-                startCursor(Parallel.map(runtime, shards, EventShard::readEnd)).build(),
-                hasShardMarks
+                startCursor(ends).build(),
+                ends.stream().anyMatch(EventShard.Slice::hasMarks)
                         || poll.isTruncated()
                         || publishedCount < poll.marks().size(),
                 poll.hasSkippedTablet());
+    }
+
+    private EventShard.Slice readShardEnd(EventShard shard) {
+        EventShard.Slice end = shard.readEnd();
+        if (!end.hasMarks()) {
+            return end;
+        }
+        var _ = tryPublishShardMarks(shard, /* isCaughtUp= */ true);
+        return shard.readEnd();
     }
 
     /** Returns the number of {@code marks} that are published in full. */
@@ -303,18 +311,20 @@ public final class EventFeed {
 
     /** Returns the events after {@code cursor}. */
     private ShardRead publishShardMarks(EventShard shard, @Nullable EventCursor cursor) {
-        while (true) {
-            boolean hasMoreMarks =
-                    tryPublishShardMarks(shard, () -> isCaughtUp(shard.readEvents(cursor, MAX_CELLS_PER_READ)));
-            EventShard.Slice slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);
+        EventShard.Slice slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);
+        boolean hasMoreMarks = false;
+        while (slice.hasMarks()) {
+            hasMoreMarks = tryPublishShardMarks(shard, isCaughtUp(slice));
+            slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);
             if (!hasMoreMarks || !slice.cells().isEmpty()) {
-                return new ShardRead(slice, List.of(), hasMoreMarks);
+                break;
             }
         }
+        return new ShardRead(slice, List.of(), hasMoreMarks && slice.hasMarks());
     }
 
     /** See {@link ShardMarks#publishMarks}. */
-    private boolean tryPublishShardMarks(EventShard shard, BooleanSupplier isCaughtUp) {
+    private boolean tryPublishShardMarks(EventShard shard, boolean isCaughtUp) {
         try {
             return new ShardMarks(shard, publisher).publishMarks(isCaughtUp);
         } catch (UnknownOutcomeException e) {

@@ -41,11 +41,13 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
 
     private static final ByteString HEAD_KEY = ByteString.copyFromUtf8("h");
     private static final ByteString EVENT_PREFIX = ByteString.copyFromUtf8("e");
+    private static final RangeQuery FIRST_MARK = new RangeQuery(KeyRange.ofPrefix(MARK_PREFIX), 0, 1);
+    private static final RangeQuery FIRST_CLAIM = new RangeQuery(KeyRange.ofPrefix(CLAIM_PREFIX), 0, 1);
     private static final int FORMAT_VERSION = 1;
     private static final int SCAN_PAGE_SIZE = 128;
 
-    /** The events from {@code position} on. {@code tag} changes if positions may have been used again. */
-    record Slice(long position, int tag, Deque<VersionedCell> cells) {
+    /** The events from {@code position} on. {@code tag} changes if positions may have been used again. {@code hasMarks} says that {@link ShardMarks} has work. */
+    record Slice(long position, int tag, Deque<VersionedCell> cells, boolean hasMarks) {
         EventRecord peekEvent() {
             return Codecs.parseRecord(EventRecord.parser(), cells.getFirst().value());
         }
@@ -80,7 +82,7 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
                 : cursor.getPositions(index);
         KeyRange range = new KeyRange(
                 getEventKey(position), KeyRange.ofPrefix(EVENT_PREFIX).end());
-        ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), new RangeQuery(range, 0, limit));
+        ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), FIRST_MARK, FIRST_CLAIM, new RangeQuery(range, 0, limit));
         EventShardHead head = parseHead(read);
         int tag = computeTag(head, read);
         if (position < getStartPosition(head.getEndPosition())
@@ -88,14 +90,18 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
                 || (cursor != null && position > 0 && cursor.getTags(index) != tag)) {
             throw new InvalidRequestException("the cursor has expired, or is from before a restore or recovery");
         }
-        return new Slice(position, tag, new ArrayDeque<>(read.cells().get(1)));
+        return new Slice(position, tag, new ArrayDeque<>(read.cells().getLast()), hasMarks(read));
     }
 
     /** Returns an empty slice after the last event. */
     Slice readEnd() {
-        ReadResult read = read(RangeQuery.ofKey(HEAD_KEY));
+        ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), FIRST_MARK, FIRST_CLAIM);
         EventShardHead head = parseHead(read);
-        return new Slice(head.getEndPosition(), computeTag(head, read), new ArrayDeque<>());
+        return new Slice(head.getEndPosition(), computeTag(head, read), new ArrayDeque<>(), hasMarks(read));
+    }
+
+    private static boolean hasMarks(ReadResult read) {
+        return read.findFirst(1).isPresent() || read.findFirst(2).isPresent();
     }
 
     private static int computeTag(EventShardHead head, ReadResult read) {

@@ -12,7 +12,6 @@ import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Publishes the marks that cluster version 2 has left in a shard. Later versions put theirs into the outboxes. */
@@ -23,12 +22,12 @@ record ShardMarks(EventShard shard, EventPublisher publisher) {
      * Turns marks into claims, and publishes them. If the caller {@code isCaughtUp}, it also publishes the claims of other
      * readers, which may have died. Returns whether more marks may be left.
      */
-    boolean publishMarks(BooleanSupplier isCaughtUp) {
+    boolean publishMarks(boolean isCaughtUp) {
         ReadResult read = shard.read(
                 new RangeQuery(KeyRange.ofPrefix(EventShard.CLAIM_PREFIX), 0, MAX_MARKS_PER_READ),
                 new RangeQuery(KeyRange.ofPrefix(EventShard.MARK_PREFIX), 0, MAX_MARKS_PER_READ));
         List<VersionedCell> claims = read.cells().getFirst();
-        if (!claims.isEmpty() && isCaughtUp.getAsBoolean()) {
+        if (!claims.isEmpty() && isCaughtUp) {
             claims.forEach(claim -> publishClaim(claim, claim.version()));
         }
         List<VersionedCell> marks = read.cells().getLast();

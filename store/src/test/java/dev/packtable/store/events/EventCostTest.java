@@ -97,6 +97,15 @@ class EventCostTest {
     }
 
     @Test
+    void idlePollReadsEachShardOnce() {
+        shardReadCount.set(0);
+
+        assertThat(store.readEvents(cursor, 10, /* isPassive= */ true).events()).isEmpty();
+
+        assertThat(shardReadCount).hasValue(16);
+    }
+
+    @Test
     void repositoriesShareAppends() {
         for (int index = 0; index < 300; index++) {
             store.fork(UPSTREAM, new RepositoryName("test/fork-" + index));
@@ -106,7 +115,10 @@ class EventCostTest {
         store.readEvents(EventPage.END_CURSOR, 1);
 
         assertThat(shardWriteCount.get()).isLessThanOrEqualTo(32);
-        assertThat(store.readEvents(cursor, 1000).events()).hasSize(300);
+        // A page has at most 32 events of one shard.
+        EventPage first = store.readEvents(cursor, 1000);
+        EventPage second = store.readEvents(first.nextCursor(), 1000);
+        assertThat(first.events().size() + second.events().size()).isEqualTo(300);
     }
 
     @Test
