@@ -49,7 +49,8 @@ public record PoolMaintenance(
                         poolId,
                         anyMember,
                         new RangeQuery(PoolCell.DELETED_REPOSITORY.getRange(), 0, 1),
-                        PoolCell.GARBAGE.createQuery())
+                        PoolCell.GARBAGE.createQuery(),
+                        PoolCell.DETACH_SOURCE.createQuery())
                 .orElse(null);
         if (read == null) {
             return true;
@@ -67,6 +68,10 @@ public record PoolMaintenance(
         if (read.cells().list(PoolCell.GARBAGE).isEmpty()
                 && !read.loader().getManifest().getControl().hasGcCandidates()) {
             return true;
+        }
+        // A detach can outlast its lease, and between its rounds the copy's ref log does not name all retained history.
+        if (read.cells().find(PoolCell.DETACH_SOURCE).isPresent()) {
+            return false;
         }
         return Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR)
                 .map(lease -> {

@@ -6,6 +6,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.ProgressListener;
@@ -19,6 +20,7 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.table.Mutation;
@@ -76,6 +78,23 @@ class DetacherTest {
         for (int step = 0; detachWithInterruption(directory, step, false, this::fenceCopyAndForceUpdate); step++) {
             fixture.assertCloneIsExact(FORK);
         }
+    }
+
+    @Test
+    void gcOfACopyWaitsUntilItsDetachIsResolved(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        services = fixture.createServices();
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "lost")));
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "current")));
+        PoolId pool = fixture.getMemberId(UPSTREAM).pool();
+        services.metadata().write(pool, List.of(), List.of(PoolCell.DETACH_SOURCE.createPut(ByteString.EMPTY)));
+
+        TestMaintenance.collectIfDue(fixture, pool);
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
+
+        services.metadata().write(pool, List.of(), List.of(Mutation.deleteKey(PoolCell.DETACH_SOURCE.getKey())));
+        TestMaintenance.collectIfDue(fixture, pool);
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
     }
 
     /** Rewrites the marker, which is the first of the sweep's steps. */
