@@ -3,7 +3,6 @@ package dev.packtable.store.maintenance;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
@@ -17,16 +16,17 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RefWalker;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.DataLossException;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.LoggerFactory;
 
@@ -53,13 +53,12 @@ final class GarbageCollector {
     private final RoaringBitmap marked = new RoaringBitmap();
 
     /** What a walk of the refs found. An error in a reference count would persist, so no object dies by counts alone. */
-    private final RoaringBitmap walked = new RoaringBitmap();
+    private final RefWalker walked = new RefWalker();
 
     /** What deleted members reach, and what {@link #retention} keeps. It is no closure without {@link #marked}. */
     private final RoaringBitmap retained = new RoaringBitmap();
 
-    private final RoaringBitmap walkedDeleted = new RoaringBitmap();
-    private final Set<RepositoryVersion> markedVersions = new HashSet<>();
+    private final RefWalker walkedDeleted = new RefWalker();
 
     GarbageCollector(StoreServices services, ObjectLoader loader, HistoryRetention retention) {
         this.services = services;
@@ -71,7 +70,7 @@ final class GarbageCollector {
     /** Returns the number of objects that died. If {@code isRequested}, none is kept for a push whose front end has failed. */
     int collect(boolean isRequested) {
         RoaringBitmap initialObjects = initialLoader.listLiveNumbers();
-        markMembers(initialLoader.getManifest().getVersion());
+        markMembers(_ -> true, initialLoader.getManifest().getVersion());
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
         garbage.andNot(retained);
         if (!garbage.isEmpty() || initialLoader.getManifest().getControl().hasGcCandidates()) {
@@ -82,7 +81,7 @@ final class GarbageCollector {
                     garbage,
                     List.of(Mutation.deleteRange(PoolCell.GC_EXCLUSION.getRange())));
             // Whatever becomes reachable from here on is excluded.
-            markMembers(Long.MAX_VALUE);
+            markMembers(this::mayHaveChanged, Long.MAX_VALUE);
             markNewObjects(initialObjects, isRequested);
             garbage.andNot(marked);
             garbage.andNot(retained);
@@ -98,22 +97,28 @@ final class GarbageCollector {
     }
 
     /** A deletion or a loss of history moves objects from one of these scans to a later one. */
-    private void markMembers(long markedVersion) {
+    private void markMembers(Predicate<RepositoryState> isSelected, long markedVersion) {
         PoolMembers members = new PoolMembers(services, initialLoader.getPoolId());
-        members.readAllWithRetainedSources().forEach(member -> markMember(member, marked, walked));
-        members.readDeleted().forEach(this::markDeletedMember);
-        marked.or(walked);
-        retained.or(walkedDeleted);
+        members.readAllWithRetainedSources().filter(isSelected).forEach(member -> markMember(member, marked, walked));
+        members.readDeleted().filter(isSelected).forEach(this::markDeletedMember);
+        marked.or(walked.getClosure());
+        retained.or(walkedDeleted.getClosure());
         retention.markRetained(initialLoader, retained, markedVersion);
     }
 
-    private void markMember(RepositoryState member, RoaringBitmap reached, RoaringBitmap walkedClosure) {
-        if (markedVersions.add(member.getVersion())) {
-            consistency.checkMember(member);
-            reached.or(member.getReachable());
-            if (member.hasReferenceCounts()) {
-                member.walkRefs(walkedClosure);
-            }
+    /** Returns false if {@code member} has had this state since before the first mark, which therefore saw it. */
+    private boolean mayHaveChanged(RepositoryState member) {
+        long initialVersion = initialLoader.getManifest().getVersion();
+        return member.getVersion().version() > initialVersion
+                || MetadataTable.getGeneration(member.getLoader().getManifest().getVersion())
+                        != MetadataTable.getGeneration(initialVersion);
+    }
+
+    private void markMember(RepositoryState member, RoaringBitmap reached, RefWalker walker) {
+        consistency.checkMember(member);
+        reached.or(member.getReachable());
+        if (member.hasReferenceCounts()) {
+            walker.walkRefs(member);
         }
     }
 

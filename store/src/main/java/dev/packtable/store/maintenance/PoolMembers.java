@@ -44,7 +44,7 @@ public record PoolMembers(StoreServices services, PoolId pool) {
         return readPages(
                         PoolCell.DELETED_REPOSITORY.getRange(),
                         services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
-                .flatMap(cells -> RepositoryState.readAllWithDeleted(services, pool, listMembers(cells)).stream());
+                .flatMap(cells -> readStates(cells, /* includesDeleted= */ true).stream());
     }
 
     /** Returns all cells of {@code kind}. */
@@ -96,7 +96,7 @@ public record PoolMembers(StoreServices services, PoolId pool) {
     }
 
     private Stream<RepositoryState> readRecords(KeyRange range, int pageSize) {
-        return readPages(range, pageSize).flatMap(cells -> readStates(cells).stream());
+        return readPages(range, pageSize).flatMap(cells -> readStates(cells, /* includesDeleted= */ false).stream());
     }
 
     /** Even a short page is not the last, since a member can be forked before its visit has changed it. */
@@ -111,8 +111,8 @@ public record PoolMembers(StoreServices services, PoolId pool) {
         return services.metadata().read(pool, new RangeQuery(range, 0, limit)).listAll();
     }
 
-    private List<RepositoryState> readStates(List<VersionedCell> cells) {
-        return RepositoryState.readAdjacent(services, pool, listMembers(cells));
+    private List<RepositoryState> readStates(List<VersionedCell> cells, boolean includesDeleted) {
+        return RepositoryState.readAdjacent(services, pool, listMembers(cells), includesDeleted);
     }
 
     private static List<Long> listMembers(List<VersionedCell> cells) {

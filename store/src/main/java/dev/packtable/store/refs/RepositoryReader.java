@@ -9,6 +9,7 @@ import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RangeQuery;
@@ -38,42 +39,61 @@ record RepositoryReader(StoreServices services, PoolId pool) {
         return readChanges(members, known);
     }
 
-    /** Like {@link #readAll}, with the deleted members. */
-    List<RepositoryState> readAllWithDeleted(List<Long> members) {
-        List<RangeQuery> queries = new ArrayList<>();
-        for (long member : members) {
-            queries.addAll(RepositoryCells.createQueries(member, null));
-            queries.add(PoolCell.DELETED_REPOSITORY.createQuery(member));
-        }
-        return services.readPool(pool, queries.toArray(RangeQuery[]::new)).stream()
-                .flatMap(read -> members.stream()
-                        .flatMap(member -> RepositoryCells.parse(read.cells(), member)
-                                .or(() -> RepositoryCells.parse(read.cells(), member, PoolCell.DELETED_REPOSITORY))
-                                .stream())
-                        .map(cells -> new RepositoryState(services, read.loader(), cells, /* isPushPaused= */ false)))
-                .toList();
+    /** Reads {@code member}, which may be deleted. */
+    Optional<RepositoryState> readWithDeleted(long member) {
+        return readPool(createQueries(member, /* includesDeleted= */ true))
+                .flatMap(read -> parseMembers(read, List.of(member), /* includesDeleted= */ true).stream()
+                        .findFirst());
     }
 
-    /** Reads one range per kind of cell. On disk, each range costs a seek, even if it is empty. */
-    List<RepositoryState> readAdjacent(List<Long> members) {
-        List<RangeQuery> first = RepositoryCells.createQueries(members.getFirst(), null);
-        List<RangeQuery> last = RepositoryCells.createQueries(members.getLast(), null);
-        Stream<RangeQuery> spans = IntStream.range(0, first.size())
-                .mapToObj(i -> RangeQuery.ofRange(new KeyRange(
-                        first.get(i).range().start(), last.get(i).range().end())));
-        PoolRead read = services.readPool(
-                        pool,
-                        Stream.concat(spans, Stream.of(PushPause.createPoolQuery()))
-                                .toArray(RangeQuery[]::new))
-                .orElse(null);
-        if (read == null) {
-            return List.of();
+    /**
+     * Reads one range per kind of cell. On disk, each range costs a seek, even if it is empty. If those ranges have many cells, as of
+     * other members between {@code members}, it reads the ranges of each member instead.
+     */
+    List<RepositoryState> readAdjacent(List<Long> members, boolean includesDeleted) {
+        int maxCellCount = services.runtime().getThreshold(Threshold.MEMBER_SPAN_CELL_COUNT);
+        List<RangeQuery> first = createQueries(members.getFirst(), includesDeleted);
+        List<RangeQuery> last = createQueries(members.getLast(), includesDeleted);
+        List<RangeQuery> spans = IntStream.range(0, first.size())
+                .mapToObj(i -> new RangeQuery(
+                        new KeyRange(
+                                first.get(i).range().start(),
+                                last.get(i).range().end()),
+                        0,
+                        maxCellCount + 1))
+                .toList();
+        return readPool(spans)
+                .flatMap(read -> read.cells().result().cells().stream().allMatch(cells -> cells.size() <= maxCellCount)
+                        ? Optional.of(read)
+                        : readPool(members.stream()
+                                .flatMap(member -> createQueries(member, includesDeleted).stream())
+                                .toList()))
+                .map(read -> parseMembers(read, members, includesDeleted))
+                .orElse(List.of());
+    }
+
+    private static List<RangeQuery> createQueries(long member, boolean includesDeleted) {
+        List<RangeQuery> queries = new ArrayList<>(RepositoryCells.createQueries(member, null));
+        if (includesDeleted) {
+            queries.add(RangeQuery.ofKey(PoolCell.DELETED_REPOSITORY.getKey(member)));
         }
+        return queries;
+    }
+
+    private Optional<PoolRead> readPool(List<RangeQuery> queries) {
+        return services.readPool(
+                pool,
+                Stream.concat(queries.stream(), Stream.of(PushPause.createPoolQuery()))
+                        .toArray(RangeQuery[]::new));
+    }
+
+    /** {@code read} must have all cells of {@code members}, in the results of any queries. */
+    private List<RepositoryState> parseMembers(PoolRead read, List<Long> members, boolean includesDeleted) {
         NavigableMap<ByteString, VersionedCell> cellsByKey = new TreeMap<>(KeyRange.KEY_ORDER);
         read.cells().listAll().forEach(cell -> cellsByKey.put(cell.key(), cell));
         List<RepositoryState> states = new ArrayList<>();
         for (long member : members) {
-            List<RangeQuery> queries = new ArrayList<>(RepositoryCells.createQueries(member, null));
+            List<RangeQuery> queries = createQueries(member, includesDeleted);
             queries.add(PushPause.createPoolQuery());
             PoolCells own = new PoolCells(
                     queries,
@@ -84,6 +104,9 @@ record RepositoryReader(StoreServices services, PoolId pool) {
                                             query.range().selectFrom(cellsByKey).values()))
                                     .toList()));
             RepositoryCells.parse(own, member)
+                    .or(() -> includesDeleted
+                            ? RepositoryCells.parse(own, member, PoolCell.DELETED_REPOSITORY)
+                            : Optional.empty())
                     .ifPresent(cells -> states.add(new RepositoryState(
                             services, read.loader(), cells, PushPause.isActive(services.runtime(), own, member))));
         }

@@ -134,13 +134,7 @@ public final class RepositoryState {
 
     /** Like {@link #read}, but also finds a repository that {@link #isDeleted}. */
     public static Optional<RepositoryState> readWithDeleted(StoreServices services, MemberId id) {
-        return readAllWithDeleted(services, id.pool(), List.of(id.member())).stream()
-                .findFirst();
-    }
-
-    /** Like {@link #readWithDeleted}, for several {@code members} at one instant. */
-    public static List<RepositoryState> readAllWithDeleted(StoreServices services, PoolId poolId, List<Long> members) {
-        return new RepositoryReader(services, poolId).readAllWithDeleted(members);
+        return new RepositoryReader(services, id.pool()).readWithDeleted(id.member());
     }
 
     /** Reads those of {@code members} that exist, at one instant. */
@@ -148,9 +142,10 @@ public final class RepositoryState {
         return new RepositoryReader(services, poolId).readAll(members);
     }
 
-    /** Like {@link #readAll}, for {@code members} that ascend with few others between them. */
-    public static List<RepositoryState> readAdjacent(StoreServices services, PoolId poolId, List<Long> members) {
-        return new RepositoryReader(services, poolId).readAdjacent(members);
+    /** Like {@link #readAll}, for {@code members} that ascend. It costs less if few others are between them. */
+    public static List<RepositoryState> readAdjacent(
+            StoreServices services, PoolId poolId, List<Long> members, boolean includesDeleted) {
+        return new RepositoryReader(services, poolId).readAdjacent(members, includesDeleted);
     }
 
     public static ByteString getRefKey(MemberId id, String refName) {

@@ -120,15 +120,15 @@ record Deleter(
     }
 
     Stream<RepositoryState> streamRetained(String prefix, String after, int pageSize) {
-        return index.streamDeleted(prefix, after, pageSize).filter(this::isRetained);
+        return index.streamDeleted(prefix, after, pageSize, this::isRetained);
     }
 
     private Optional<RepositoryState> findRetained(String id) {
-        return ids.findDeleted(id).filter(this::isRetained);
+        return ids.findDeleted(id).filter(deleted -> isRetained(getDeletion(deleted)));
     }
 
-    private boolean isRetained(RepositoryState deleted) {
-        return !metadata.estimateTime().hasReached(getDeletion(deleted).getPurgeEpochMillis());
+    private boolean isRetained(Deletion deletion) {
+        return !metadata.estimateTime().hasReached(deletion.getPurgeEpochMillis());
     }
 
     /** Returns the deleted state that was restored. See {@link dev.packtable.store.DeletedRepositories#restore}. */

@@ -21,6 +21,7 @@ import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -61,12 +62,15 @@ record DeletionIndex(StoreServices services, MetadataTable metadata, IdRegistry 
         }
     }
 
-    /** Returns the deleted repositories in the order of their positions. It reads {@code pageSize} at a time. */
-    Stream<RepositoryState> streamDeleted(String prefix, String after, int pageSize) {
+    /** Returns the deleted repositories whose deletion {@code isSelected}, in the order of their positions. It reads {@code pageSize} at a time. */
+    Stream<RepositoryState> streamDeleted(String prefix, String after, int pageSize, Predicate<Deletion> isSelected) {
         return NamePartitions.selectRange(prefix, after).stream()
                 .flatMap(range -> PARTITIONS.readPages(services.runtime(), metadata, range, pageSize))
-                .flatMap(page ->
-                        Parallel.map(services.runtime(), page, cell -> findDeleted(parsePointer(cell))).stream())
+                .map(page -> page.stream()
+                        .map(DeletionIndex::parsePointer)
+                        .filter(pointer -> isSelected.test(pointer.getDeletion()))
+                        .toList())
+                .flatMap(pointers -> Parallel.map(services.runtime(), pointers, this::findDeleted).stream())
                 .flatMap(Optional::stream);
     }
 

@@ -115,6 +115,8 @@ public enum Threshold {
     INLINE_BUCKET_OBJECT_COUNT(64),
     /** The repositories that maintenance reads at one instant. */
     MEMBER_PAGE_SIZE(128),
+    /** If the key range of such a page has more cells of one kind, each member is read by queries of its own. */
+    MEMBER_SPAN_CELL_COUNT(4096),
     /** Pushes into a pool of more segments are delayed. */
     UNTHROTTLED_SEGMENT_COUNT(4096),
     /** A segment embeds this many bytes of chunks in its header. */

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Lifetime;
+import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.ObjectFormat;
@@ -67,6 +68,8 @@ class RetentionTest {
     private final class ClockedTable extends InMemoryMetadataTable {
         int clusterVersion = 4;
         final AtomicInteger readCount = new AtomicInteger();
+        final AtomicInteger maxQueryCellCount = new AtomicInteger();
+        final AtomicInteger queryCount = new AtomicInteger();
         Consumer<KeyRange> scanListener = _ -> {};
 
         @Override
@@ -76,7 +79,10 @@ class RetentionTest {
             if (queries.size() == 1) {
                 scanListener.accept(queries.getFirst().range());
             }
-            return super.read(partition, queries);
+            ReadResult result = super.read(partition, queries);
+            queryCount.addAndGet(queries.size());
+            result.cells().forEach(cells -> maxQueryCellCount.accumulateAndGet(cells.size(), Math::max));
+            return result;
         }
 
         @Override
@@ -428,6 +434,33 @@ class RetentionTest {
                 .isInstanceOf(RepositoryNotFoundException.class);
 
         assertThat(listDeletedNames()).containsExactly(FORK);
+    }
+
+    @Test
+    void gcReadsManyRetainedForksInBoundedPages() throws IOException {
+        restartFrontend(Duration.ZERO, Map.of(Threshold.MEMBER_PAGE_SIZE, 32, Threshold.MEMBER_SPAN_CELL_COUNT, 80));
+        int forkCount = 200;
+        for (int index = 0; index <= forkCount; index++) {
+            RepositoryName name = new RepositoryName("agent/task-" + index);
+            runtime.advanceClock(Duration.ofMillis(1));
+            store.fork(UPSTREAM, name);
+            push(name, TOPIC, history.createCommit(Map.of("b", "task " + index), base));
+            // The refs of all deleted forks are between those of two live members.
+            if (index < forkCount) {
+                store.delete(name);
+            }
+        }
+        dropCommit(UPSTREAM, "lost");
+        store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.COMPACT), ProgressListener.NONE);
+        table.maxQueryCellCount.set(0);
+        table.queryCount.set(0);
+
+        MaintenanceReport report = store.runMaintenance(
+                UPSTREAM, _ -> {}, Set.of(MaintenanceTask.GC), /* endsPoolRetention= */ false, ProgressListener.NONE);
+
+        assertThat(report.removedObjectCount()).isEqualTo(OBJECTS_PER_COMMIT);
+        assertThat(table.maxQueryCellCount.get()).isLessThanOrEqualTo(81);
+        assertThat(table.queryCount.get()).as("a deleted fork has five ranges").isLessThan(3 * forkCount);
     }
 
     @Test
