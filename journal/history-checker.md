@@ -270,7 +270,7 @@ All by reading. None of the changes was found to give a wrong answer or to lose 
 ## The repeat at `064b2ec`
 
 `064b2ec` fixed the headers of an archive's `HEAD` response after the check had passed at `23b3218`. So the check ran once more,
-with the same seeds and settings, and passed. [Guarantees](../docs/guarantees.md#results) has that run. These were the totals
+with the same seeds and settings, and passed. [Guarantees](figures-of-earlier-releases.md#fault-tests-of-development-builds-of-030) has that run. These were the totals
 at `23b3218`:
 
 | Run | Totals |
