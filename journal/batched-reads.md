@@ -23,7 +23,7 @@ goal for each new read was half of git's time when warm, and twice when cold. A 
 
 ## Where the time goes
 
-docs/api-performance.md has the table. The machine's load average was 44 to 51, on 32 cores, so single runs differ by up to 2x. Time over git's, for django / 2 million objects:
+This is the first version. The machine's load average was 44 to 51, on 32 cores, so single runs differ by up to 2x. Time over git's, for django / 2 million objects:
 
 | Read | Cold, goal 2 | Warm, goal 0.5 | What stands in the way |
 | --- | --- | --- | --- |
@@ -54,10 +54,40 @@ outside the CPU limiter, for a cold blame of a file that is only a little older 
 - JGit's `DiffFormatter` takes context lines from the old text. With `-w`, git takes them from the new one, so `HunkWriter` replaced it.
 - `git grep -E '^$'` reports an empty line after a file's last line feed, and `-P` does not. The API follows `-P`.
 
+## Streamed trees and parallel diffs
+
+The tables above are of the first version. A recursive tree had a floor of one request per 1,000 entries, which alone exceeded half of git's time. Its
+floor is now one request (1 to 2 ms), a cache lookup per directory and a copy per entry. A cold diff's floor is git's own work, plus reading and
+verifying whole chunks for old objects (17 MB in django, 56 MB in the large history) and 35 to 70 round trips, so it meets the goal only on several cores.
+
+Time over git's, for django / 8 million objects, at load averages of 100 to 200 on 32 cores and `nice -15` for both sides. Steps are cumulative, and noisy:
+
+| Step | Cold tree | Warm tree | Cold diff |
+| --- | --- | --- | --- |
+| Before | 7.5 / 7.3 | 2.1 / 4.7 | 5.4 / 4.9 |
+| Streamed pages of 100,000 from the trees' bytes; contents resolved in parallel; an object keeps its size | 2.6 / 1.8 | 0.58 / 0.35 | 2.7 / 2.8 |
+| Lookup, load and computation by slice; subtrees level by level; a tip index of trees alone | 2.0 / 0.85 | 0.51 / 0.26 | 1.7 / 1.5 |
+| Final code, pass with 46 runnable threads on the 8 cores | 2.3 / 1.3 | 0.47 / 0.32 | 2.3 / 2.1 |
+| Final code, two more passes beside other work | 1.8, 1.9 / 1.3, 1.1 | 0.46, 0.52 / 0.40, 0.31 | 1.7, 2.2 / 2.1, 2.1 |
+| Final code, the one pass in which the 8 cores were otherwise nearly idle (in the docs) | 1.4 / 0.74 | 0.41 / 0.26 | 1.3 / 1.1 |
+
+Beside other work the CPU limiter falls to 2 permits, while git's diff needs one core. In the last pass rails/rails had 1.18, 0.30 and 1.97.
+A run on an idle machine timed out during its import.
+
+- Reading the size of a delta inflated it, once for each pair of rename candidates: 18% of a cold diff's CPU.
+- `SpanTable` replaced sorted signatures, which were 16% of the large diff's time. The request's CPU fell from about 320 to 280 ms.
+- Reading a page's blobs with the rename candidates took django's diff from about 41 round trips to 36.
+- A wrong step: a search that tested for a full page after it got its CPU permit ended pages early.
+- 16 concurrent cold trees and diffs of the large history, with clients that paused, succeeded on a heap of 256 MiB.
+- `bin/compare-api`, with 20 samples each of django, rails, netty and netty in SHA-256, found two differences. One is the limit of 1 MiB for hunks. The
+  other was a tie between renames, which git breaks by the slot of a candidate, and not by its path. That is fixed.
+
 ## Next steps
 
-1. Allow larger pages of a recursive tree, or stream it in one response. No tuning reaches the goal with pages of 1,000.
-2. Overlap the first 8 round trips of a cold read, as `RepositoryState.startTransfer` does for a fetch.
-3. Score renames and write a page's patches on several threads. `StoreObjectReader` is not thread-safe.
-4. Cache each window of refs by date, so that a page past the first 4,096 does not scan all refs.
-5. Give the windows of history CPU permits, and time a cold log of a path before and after them.
+1. `packtable import` sets the default branch after its push, so the tip layout can go to another branch. That is the likely cause of netty's cold
+   tree: 1,231 index keys and 13 MB, where django reads 1 key and 1.2 MB.
+2. Repeat the measurement on an idle machine.
+3. Larger pages for a search with many matches.
+4. Write a page's patches on several threads, and load the tip trees beside the commit.
+5. Cache each window of refs by date, so that a page past the first 4,096 does not scan all refs.
+6. Give the windows of history CPU permits, and time a cold log of a path before and after them.
