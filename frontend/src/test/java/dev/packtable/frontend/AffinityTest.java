@@ -127,8 +127,8 @@ final class AffinityTest extends FrontendTestBase {
                 .getBytes(ISO_8859_1);
         String[] headers = {"Content-Type", "application/x-git-upload-pack-request"};
         String path = "/acme/app.git/git-upload-pack";
-        while (preferred.send(token, "POST", path, fetch, headers).getText().contains("PACK")) {
-            assertThat(countRequests(preferred, "fetch")).isLessThan(100);
+        for (int i = 0; i < 3; i++) {
+            preferred.callApi(token, "GET", "/repositories/acme/app", "").assertStatus(200);
         }
 
         assertThat(other.send(token, "POST", path, fetch, headers)
@@ -137,6 +137,7 @@ final class AffinityTest extends FrontendTestBase {
                 .contains("PACK");
 
         assertThat(countForwards("refused")).isOne();
+        preferred.send(token, "POST", path, fetch, headers).assertStatus(200);
     }
 
     @Test

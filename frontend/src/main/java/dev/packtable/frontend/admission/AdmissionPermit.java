@@ -79,7 +79,8 @@ public final class AdmissionPermit implements AutoCloseable {
      */
     public void acquireSlot(Workload workload) {
         releaseSlot();
-        rateCharge.chargeSubject(/* isContinuation= */ true);
+        // The sender can serve a forwarded request. The overdraft is for the requests that have no other front end.
+        rateCharge.chargeSubject(/* isContinuation= */ !request.isForwarded());
         if (workload == Workload.DOWNLOAD) {
             RequestMemory.transferMemory(MemoryUse.DOWNLOADS);
         }

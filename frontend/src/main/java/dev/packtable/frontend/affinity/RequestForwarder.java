@@ -168,7 +168,7 @@ public final class RequestForwarder {
         String[] fields = header.split(" ", 2);
         boolean isFromPeer = MessageDigest.isEqual(secret, fields[0].getBytes(ISO_8859_1));
         if (isFromPeer) {
-            exchange.setFailureReportedBySender();
+            exchange.getRequest().setForwarded();
         }
         if (!isFromPeer || !acceptsForwardedRequests.getAsBoolean()) {
             throw new ProblemException(

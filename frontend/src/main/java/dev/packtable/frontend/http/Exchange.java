@@ -51,7 +51,6 @@ public final class Exchange {
     private final ResponseBody responseBody;
     private @Nullable Matcher pathMatch;
     private boolean hasPlainTextErrors;
-    private boolean isFailureReportedBySender;
     private boolean isFinished;
 
     Exchange(HttpConnection connection, HttpRequest requestHead) {
@@ -188,11 +187,6 @@ public final class Exchange {
         hasPlainTextErrors = true;
     }
 
-    /** Omits an error response from the usage and the log: the front end that forwarded the request repeats or counts it. */
-    public void setFailureReportedBySender() {
-        isFailureReportedBySender = true;
-    }
-
     /** Sends the rest of the response. The router calls it if the handler does not. */
     public void finish() throws IOException {
         if (!isFinished) {
@@ -227,10 +221,6 @@ public final class Exchange {
 
     boolean hasPlainTextErrors() {
         return hasPlainTextErrors;
-    }
-
-    boolean isFailureReportedBySender() {
-        return isFailureReportedBySender;
     }
 
     boolean isMalformed() {

@@ -102,7 +102,7 @@ public final class Router {
     }
 
     private static void reportProblem(Exchange exchange, Problem problem) {
-        if (exchange.isFailureReportedBySender()) {
+        if (exchange.getRequest().isForwarded()) {
             exchange.getRequest().setReportedElsewhere();
         }
         if (exchange.isCommitted() || problem.status() == Problem.CLIENT_DISCONNECTED) {

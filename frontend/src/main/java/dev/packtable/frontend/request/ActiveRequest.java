@@ -45,6 +45,7 @@ public final class ActiveRequest {
     private String kind = "other";
     private int status = 200;
     private String detail = "";
+    private boolean isForwarded;
     private boolean isReportedElsewhere;
 
     private volatile long stallStartNanos = NOT_STALLED;
@@ -165,6 +166,15 @@ public final class ActiveRequest {
 
     public void setStatus(int status) {
         this.status = status;
+    }
+
+    /** Records that another front end has forwarded the request. That one repeats or counts it after an error response. */
+    public void setForwarded() {
+        isForwarded = true;
+    }
+
+    public boolean isForwarded() {
+        return isForwarded;
     }
 
     /** Omits the request from the usage and the log, even if it has failed. */
