@@ -3,7 +3,7 @@ info:
   title: packtable
   version: "1"
   description: >-
-    The REST API and operator endpoints of a front end. docs/api.md has examples and limits, and docs/access.md describes
+    The REST API and operator endpoints of a front end. docs/api.md has examples, docs/limits.md has the limits, and docs/access.md describes
     the optional request headers Packtable-Repository-Id, Packtable-Transfer-Record and Packtable-Passive-Reader.
     docs/usage.md describes Packtable-Ignore-Limits.
 security:

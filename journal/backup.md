@@ -64,7 +64,7 @@ save the git processes of each repository, but it would be a second write path b
 
 ## At 40,000 repositories
 
-[The manual](../docs/backup.md#time-and-size) has the figures. Other jobs shared the VM, whose load average was between 85
+[The manual](figures-of-earlier-releases.md#time-and-size-of-a-backup) has the figures. Other jobs shared the VM, whose load average was between 85
 and 125, so the times are upper bounds.
 
 Everything but packs takes 192 bytes per repository in the first backup. A third backup, after only the background load's

@@ -147,3 +147,48 @@ and one a repeated error in a log.
 The checker has caught each of the bugs that were
 [planted](history-checker.md#planted-bugs) to test it. Run against release 0.1.0, it
 [finds four bugs](chaos-workload.md#what-it-finds-in-release-010) that the earlier workload missed.
+
+## The API beside git 2.56
+
+This command compares the API with git on 200 samples of each call. With git 2.56, on pallets/flask and
+expressjs/express, every merge base, count, path log, last commit and merge was equal, and so were 399 of 400 blames.
+On django/django, eclipse-jgit/jgit and git/git, 20 samples each of those calls, and of recursive trees, searches, diffs, batches
+and filtered logs, were all equal.
+
+```sh
+TOKEN=$TOKEN bin/compare-api "$FRONTEND_URL" acme/app path/to/app.git
+```
+
+## Time and size of a backup
+
+These figures are from one run on one 32-core AMD EPYC VM, which other jobs kept saturated. It ran 3 storage nodes, 2 front
+ends and git 2.39. The 40,000 repositories were rails/rails with its pull requests (1.3 million objects, 55,000 refs),
+29,999 diverged forks of it with about 640 refs each, and 10,000 small repositories. The first two backups ran beside an
+offered load of 3,000 clones and 20,000 pushes per hour. The release was 0.2.0, whose `create` did not read earlier packs.
+
+| Command | Time | Bytes |
+| --- | --- | --- |
+| First `create --jobs 16` | 28 s | 633 MB, of which 626 MB are packs. The pools stored 755 MB at the end of the run. |
+| `create` after 1,000 pushes | 19 s | 6.2 MB more, for about 3.3 MB pushed, the load's pushes included |
+| `verify` of three snapshots | 160 s | |
+| `restore --jobs 32` | Stopped after 290 s, with all 10,001 pools and 18,210 repositories | The pools stored 698 MB by then. |
+| `git bundle create --all` of one fork, for comparison | 15 to 22 s | 315 MB |
+
+With this release, `create --jobs 16` after 1,000 pushes among 20,000 small repositories takes 4.6 s on an idle machine of that type. The
+cluster's work and the command's heap grow with the members of the changed pools, so one push into a pool of many forks lists them all.
+The command also reads every earlier file that it builds on: 27 s with 128 MiB of heap, for a million generated manifests in the page
+cache. A snapshot that lists all repositories, `verify`, `prune` and `restore` need heap for every pool.
+
+A restore takes about 20 ms per fork at that concurrency, so all 40,000 repositories would take about 12 minutes.
+
+## Time of a migration, in a build of 0.2.0
+
+These figures are from one run of the steps above on one 32-core AMD EPYC VM that other jobs shared, with 3 storage nodes
+and git 2.39. The source was rails/rails with its pull requests (1.3 million objects) and 1,999 forks with alternates.
+They took about 19 ref updates per second, 30% of them forced.
+
+| Step | Time |
+| --- | --- |
+| First import, `--jobs 16` | 93 s |
+| Catching up with about 500 changed repositories | 25 s and 18 s |
+| The freeze of one repository, with `--only` | 2.5 to 2.8 s, in 7 samples |

@@ -152,3 +152,88 @@ the client's tips only if a new commit copies or restores older content. Content
 sent again instead.
 
 go-git does not name its shallow commits in a plain fetch, in either protocol version. So it also gets the older trees and blobs that a new commit restores.
+
+## Tokens and reused names
+
+A fork needs `admin` on its own name, and only `read` on its parent. One push or ref update can change hidden or protected refs only
+if `admin` grants cover all of its refs.
+
+A token is invalid if it has `refs` outside a grant, `grants` beside `permission` or `repositories`, or an unknown field in a grant.
+
+A claim of the wrong type, `null` included, makes the token invalid. An optional `nbf` may be up to 60 seconds ahead of
+the front end's clock, while `exp` is exact.
+
+A single token cannot be revoked, so keep lifetimes short. Changing the signing key revokes all of them. A push is checked
+again just before its refs change, so its token must outlast the upload.
+
+With `admin` on `*`, a Git or REST request can have the header `Packtable-Repository-Id: ID`, which narrows its grant to
+`id:ID`. The request then gets 404 if another repository has taken the name, even a public one. `import` and `export` send it.
+`import --update` also sends `Packtable-Transfer-Record: KEY:VERSION`, which fails the request with 409 once that transfer record has
+another version. A proxy must forward both headers, and [`Packtable-Passive-Reader`](../docs/events.md#guarantees).
+
+### Reused names
+
+A name can pass to another repository after a rename or deletion. An `owner/name` pattern opens a repository that took its name
+from another only in these cases:
+
+| Token or key | Condition |
+| --- | --- |
+| A later token | Its `iat` is at least 5 minutes after that rename or deletion, and at most 60 seconds ahead of the front end's clock. The margin covers the difference between the signer's clock and the front ends'. |
+| The token that gave the repository its name | Always, with or without `iat` |
+| An SSH key | Its `repositories` were set while this repository had the name, or at least 5 minutes after that rename or deletion. Send that field again to let the key open the new repository. |
+| An earlier token of a repository that takes its own name back | Always if no other repository had the name in between. Otherwise its `iat` must be at least 5 minutes before the repository gave the name up. |
+
+Any other gets 404. Grant `id:ID` instead, as that error advises for Git requests, reads and ref updates: it works at once and needs no clock. A name that no other repository has had
+needs no `iat`. `token create` sets `iat`, and a whole second counts as its end.
+
+Keep the clocks within 5 minutes of each other. A front end dates a rename or deletion no earlier than the latest `iat` that it has
+checked, up to a day ahead, which covers a larger difference only for tokens up to that one. A backup does not hold these records.
+
+From cluster version 4, the record of a name that has been free for 30 days expires. The name still counts as reused, as of the
+latest expired release in its group, which is one of 4,096. A Bloom filter tells it from a new name. By calculation, it mistakes a new name for a
+reused one in 1 of 50,000 cases after 10 million expired names, and in 1 of 70 after 30 million. Only a grant without `iat`, or of
+over 30 days before the repository, is then refused.
+
+A [tablet recovery](../docs/runbook.md#two-replicas-are-lost-for-good) can lose the record of a rename or deletion. Every name of that
+tablet then counts as reused, at the earlier of the moment when its repository took it and the first use of that record's partition
+after the recovery. That does not affect a repository that took its name before the recovery and at cluster version 4.
+
+## Selection and lifetime of static packs
+
+A request gets the largest pack of its pool whose objects it all wants, if it has no `have`, no depth and no filter. A repository has
+up to three packs, each of which includes the previous one:
+
+| Pack | Serves |
+| --- | --- |
+| The default branch | Single-branch clones, and forks that lack a tag or branch |
+| Also all tags | Full clones, after a branch was deleted or rewritten |
+| Also all branches | Full clones |
+
+A pack is built only if it has 256 KiB, and over 1/64 of its bytes are in no suitable pack yet. Tag objects, objects of recent small
+pushes, and what only other refs such as `refs/pull/*` reach are always inline. No pack has an object that only a hidden ref reaches.
+A repository whose [settings are unconfirmed](../docs/api.md#repositories) serves none.
+
+git indexes each pack by itself, so an inline object cannot be a delta against the static pack. The inline pack is therefore larger than a
+fetch of the same commits. With git 2.56, a `git fetch` that uses a static pack leaves a `.keep` file beside the inline pack; `git clone` does not.
+
+These are the shares of a clone that came from the nginx above, with git 2.56. [The journal](static-packs.md#measurements) has the method and the timings.
+
+| Repository | Clone | After `compact` | After 300 more pushes, also from a fork | Stored for its packs |
+| --- | --- | --- | --- | --- |
+| django/django | 293 MB | 99.8% | 98.5% | 1.2 MB |
+| rails/rails, with hidden pull request refs | 318 MB | 98.0% | Not measured | 7.6 MB |
+
+### Lifetime
+
+| Event | Result |
+| --- | --- |
+| `compact` on request | It returns once the packs of that repository and of its pool's oldest member exist. |
+| A clone asks for a pack, and none or only an old one fits | That clone gets what exists. The front end builds better packs in the background, unless `automatic_maintenance` is off. |
+| Compaction or GC rewrites a segment of the pack | The pack is no longer offered. Its URL works for one more `grace_period`, and a download that lasts longer is cut off. |
+| The repository is detached | Its old URLs work for as long as the old pool stores the pack, which is at least one `grace_period`. |
+| A pool has 24 packs | A new one replaces the oldest that is no longer offered, or else the oldest. A build in the background replaces none that is under an hour old and still offered. |
+| A chunk of the pack is lost | The next download or `verify` discards the pack. |
+
+A pack is no second copy. It is [stored](../docs/storage-format.md#static-packs) as ranges of its pool's chunks, and little else than the deltas whose base it lacks is stored
+again. Building one costs about as much as one clone. `packtable_static_pack_builds_total` and `packtable_static_pack_written_bytes_total` count the builds
+and their stored bytes.

@@ -321,3 +321,26 @@ A merge writes only `flipped_bits`, and keeps the other two, which forks share. 
 If the counts or a graph node that they need cannot be read, or GC has removed an old target that is still in the snapshot, a
 request walks all refs, and the next merge counts again. No object dies by counts alone: GC also walks the refs. `verify`
 discards counts that disagree with such a walk.
+
+## Options of ColdRequestBenchmark
+
+This command pushes a repository's last 300 first-parent commits to in-memory tables, and prints the counts. `-Dreplay.frontends=16` uses front ends that keep their caches,
+`-Dreplay.forks=20` adds pushes into forks, `-Dreplay.path=FILE` adds a blame, and `-Dreplay.trace=true` prints each table call.
+
+## Read-ahead fields of a segment
+
+A `SegmentHeader` lists the segment's numbers, its data chunks, locator pages and graph pages, the delta bases that it
+needs from other segments, and the bases that are in another chunk than their delta. A response remembers the offsets of
+only those bases. The first 64 KiB of chunks are embedded in the header, so a small push is one chunk cell. (v4) Its blobs beyond 4 KiB
+are in a `trailing_chunk` of up to another 64 KiB, and a segment with a [directory](../docs/storage-format.md#entry-directory) embeds only pages.
+
+(v4) A segment of up to 16,384 objects has `chain_bases` for each chunk that trails the header or has its own cell, and has a delta against another
+chunk. By entry, it names the base at which the entry's chain leaves the chunk, so a reader requests all chunks of a chain at once. Without it, each chunk costs a round trip.
+(v4) `has_trees` marks the chunks that hold a tree, and a `SegmentRecord` names the layout group of its objects if they all have
+the same. These three fields only select what a request reads ahead.
+
+## The record of a segment
+
+(v4) The record of a segment whose numbers have gaps repeats their bitmap if that has up to 1 KiB, so that a reader finds the segment of
+a number without its header. The record of a push names its process and time, by which front ends [pace their commits](../docs/architecture.md#group-commit). The segment of a batch has no
+directory, and a run prefix of its own.

@@ -30,7 +30,7 @@ Repair copies at most 100 MB/s per node, and pauses at least as long as each ste
 
 ## Metadata tablets
 
-The groups run on MicroRaft, with [some workarounds](../docs/microraft.md). All groups of a node share one thread for the protocol, which reads no disk, and one fsync. Their state machines run on a pool of up to 16 threads, each group on one at a time. Leadership returns to a restarted node once that node has been ready for 10 s.
+The groups run on MicroRaft, with [some workarounds](microraft-workarounds.md). All groups of a node share one thread for the protocol, which reads no disk, and one fsync. Their state machines run on a pool of up to 16 threads, each group on one at a time. Leadership returns to a restarted node once that node has been ready for 10 s.
 
 - **Reads** go to the replica in the client's zone. A follower asks the leader for its commit index, and answers once it has committed that far. The leader confirms its term with one follower. Either way, concurrent reads share that round trip, none waits over 5 ms for an earlier one, and no clock is trusted. A follower that lacks the newest entry gets it only after its current fsync; no other read waits for one. A small read of cached cells is answered on the protocol's thread. Before cluster version 4, only the leader answers.
 - **Elections** start 1.5 to 2 s after the last heartbeat, or sooner after a failed probe. A follower probes the leader when a read index is 40 ms late, or when a client brings it a write that the leader has left unanswered. A probe times out after 250 ms, or after 3 times the longest recent round trip if that is longer. A leader that still answers one follower keeps its role.

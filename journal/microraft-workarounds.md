@@ -1,6 +1,6 @@
 # MicroRaft workarounds
 
-The package `dev.packtable.cluster.raft` runs each metadata tablet on MicroRaft 0.9. This page lists everything that the package does because of how that version behaves. Go through it when you upgrade the library: remove one workaround, run its test, and keep it out if the test still passes.
+The package `dev.packtable.cluster.raft` runs each metadata tablet on MicroRaft 0.9. This file lists everything that the package does because of how that version behaves. Go through it when you upgrade the library: remove one workaround, run its test, and keep it out if the test still passes.
 
 ```
 mvn test -pl table-cluster -am -Dtest='MetadataScenarioTest,MetadataStorageTest,PlacementScenarioTest,ZoneLossDuringMoveTest,StoredReplicaTest,LeadershipTransferTest'
