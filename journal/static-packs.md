@@ -92,5 +92,4 @@ A download of 256 MB at 6 MB/s, through a front end with empty caches, had the r
 - A download that outlasts the grace period after a compaction is cut off. Continuing from a rebuilt pack with the same hash would save some.
 - In the pack of all branches, one deleted branch ends the URL. Leaving small branches inline would make that pack last longer in a busy repository.
 - Measure with TLS, and with a pool of many gigabytes.
-- Finish a chaos run of the scenario `transports`. The only attempt was stopped before its checks, after 3 successful downloads. Few of its clones are full, over HTTP and in protocol v2, so give it a client that makes only those.
-- 1,000 simulation seeds reach `STATIC_PACK_DISCARDED` only 5 to 16 times. Evict the caches before a late download, so that the coverage check cannot miss it by chance.
+- [A later test](tests-of-undo-and-static-packs.md) has chaos runs with static clones, and further steps.

@@ -116,7 +116,8 @@ final class StepChecker {
                 .takeWhile(write -> write.timeNanos() >= operation.getStartNanos())
                 .filter(write -> write.pool().equals(pool) && !operation.equals(write.writer()))
                 .flatMap(write -> write.keys().stream())
-                .anyMatch(key -> key.startsWith(PoolCell.STATIC_PACK.getKey()));
+                // The deletion of a pool without members is a range that starts at the empty key.
+                .anyMatch(key -> key.isEmpty() || key.startsWith(PoolCell.STATIC_PACK.getKey()));
     }
 
     /** Returns whether anything else has rewritten the marker in the new pool of {@code detach}. */
