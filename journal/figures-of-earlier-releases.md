@@ -192,3 +192,64 @@ They took about 19 ref updates per second, 30% of them forced.
 | First import, `--jobs 16` | 93 s |
 | Catching up with about 500 changed repositories | 25 s and 18 s |
 | The freeze of one repository, with `--only` | 2.5 to 2.8 s, in 7 samples |
+
+## API and transfer times of commit 064b2ec
+
+Each cell is **small / large**: 100,000 objects (28 MB), and 2,000,000 objects (474 MB). The command starts 3 storage nodes
+and 4 front ends. These runs are of commit 064b2ec, on 16 of a machine's 32 AMD EPYC cores, while another run used the
+rest. git 2.56 runs locally, with a warm page cache, a bitmap and a commit-graph.
+
+Every time includes starting the client. `curl` takes 17 / 15 ms for `/healthz`, and git's quickest command takes 4 ms.
+
+### Reads
+
+These are medians of 3 runs, except for `tar.gz` and `zip`, which ran once. "Cold" is a front end's first call of that kind
+for the repository, in the table's order, after a warm-up on another one.
+
+| Read, in ms | Cold | Warm | git | git command |
+| --- | --- | --- | --- | --- |
+| Repository | 21 / 22 | 17 / 21 | 4 / 5 | `count-objects -v` |
+| Refs | 21 / 26 | 22 / 20 | 6 / 7 | `for-each-ref --count=100` |
+| Commit | 31 / 50 | 21 / 24 | 5 / 6 | `cat-file commit` |
+| Log | 34 / 33 | 23 / 22 | 8 / 9 | `log -100` |
+| Root tree | 22 / 25 | 19 / 22 | 5 / 5 | `ls-tree` |
+| Deepest file | 36 / 41 | 22 / 24 | 5 / 6 | `cat-file blob` |
+| Diff of 1 commit | 86 / 51 | 24 / 25 | 11 / 9 | `diff HEAD~ HEAD` |
+| Diff of 406 / 453 files | 174 / 268 | 87 / 92 | 82 / 85 | `diff HEAD~50 HEAD` |
+| `tar` | 109 / 1,981 | 47 / 1,208 | 64 / 875 | `archive` |
+| `tar.gz` | | 626 / 8,398 | 471 / 7,979 | `archive` |
+| `zip` | | 299 / 5,843 | 339 / 5,945 | `archive` |
+
+Small cold reads are the slowest against git, at up to 8x. The first one loads the repository's reachability bitmap, each
+directory level costs round trips and a whole chunk.
+
+### Writes and listings
+
+These are medians of 21 runs.
+
+| Call, in ms | packtable, 3 replicas | git, `core.fsync=all` | git command |
+| --- | --- | --- | --- |
+| Create | 32 / 22 | 11 / 9 | `init --bare` |
+| Fork | 36 / 26 | 21 / 29 | `clone --bare --shared` |
+| Update a ref from `source` | 28 / 28 | 10 / 7 | `update-ref` |
+| Read the ref log | 19 / 20 | 7 / 14 | `reflog --all` |
+| Set the default branch | 30 / 20 | 8 / 4 | `symbolic-ref` |
+| Delete a fork | 29 / 23 | 4 / 5 | `rm -r` |
+| List repositories | 25 / 20 | | |
+| Read, change or list SSH keys | 15 to 27 | | |
+
+### Transfers and maintenance
+
+These are single runs, except for the repeated `upload-pack`, which is a median of 3. A `packtable` command's time includes
+starting its JVM. The large import shared a saturated machine with two other jobs.
+
+| Transfer, in s | packtable | git | git command |
+| --- | --- | --- | --- |
+| `packtable import` | 3.1 / 33 | 2.2 / 48 | `push --mirror`, with `receive.fsckObjects` |
+| `packtable export` | 2.5 / 35 | 1.4 / 34 | `clone --mirror file://` |
+| SSH clone | 1.6 / 30 | 1.4 / 34 | The same, without SSH |
+| SSH `upload-pack`, output discarded: first | 0.8 / 3.3 | | |
+| The same, repeated | 0.5 / 1.5 | 0.13 / 1.5 | `upload-pack` into a pipe, without SSH |
+| `detach` | 2.1 / 15 | 1.0 / 39 | `repack -adb` in a shared clone |
+| `compact` | 1.6 / 7.6 | 1.0 / 39 | The same |
+| `verify` | 1.8 / 15 | 1.9 / 69 | `fsck` |

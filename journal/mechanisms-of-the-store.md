@@ -344,3 +344,21 @@ the same. These three fields only select what a request reads ahead.
 (v4) The record of a segment whose numbers have gaps repeats their bitmap if that has up to 1 KiB, so that a reader finds the segment of
 a number without its header. The record of a push names its process and time, by which front ends [pace their commits](../docs/architecture.md#group-commit). The segment of a batch has no
 directory, and a run prefix of its own.
+
+## The calls of a push
+
+```mermaid
+sequenceDiagram
+    participant G as git
+    participant F as Front end
+    participant M as Pool metadata (Raft)
+    participant C as Chunks and index (quorum)
+    G->>F: ref commands and pack
+    F->>M: read refs and new segments
+    F->>C: read delta bases and parent trees
+    F->>C: write chunks and index cells
+    C-->>F: durable, with the other cells of those rows
+    F->>M: publish segment, refs and log, unless they conflict
+    M-->>F: applied
+    F-->>G: ok
+```
