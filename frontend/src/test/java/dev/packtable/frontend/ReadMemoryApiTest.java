@@ -1,5 +1,6 @@
 package dev.packtable.frontend;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryName;
+import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,13 +59,23 @@ final class ReadMemoryApiTest extends FrontendTestBase {
     /** The stored trees are small, because their long names are equal. */
     @Test
     void recursiveTreeReservesALongPath() throws Exception {
-        runScript("""
+        // git push would spend half a minute on the attributes of these paths.
+        String commitId = runScript("""
                 tree=$(git rev-parse main^{tree})
                 for level in $(seq 100); do
-                  tree=$(printf '40000 tree %%s\\t%%01000000d\\n' $tree 0 | git mktree)
-                done
-                git push -q -o packtable.import %s $(git commit-tree -m long $tree):refs/heads/long
-                """.formatted(frontend.getGitUrl()));
+                  tree=$(printf '40000 tree %s\\t%01000000d\\n' $tree 0 | git mktree)
+                  echo $tree
+                done >../ids
+                git commit-tree -m long $tree | tee -a ../ids
+                git pack-objects -q --stdout <../ids >../long.pack
+                """);
+        String request = TestFrontend.encodeLines(
+                        ZERO_ID + " " + commitId + " refs/heads/long\0report-status push-options",
+                        "0000",
+                        "packtable.import",
+                        "0000")
+                + Files.readString(directory.resolve("long.pack"), ISO_8859_1);
+        assertThat(frontend.callService("receive-pack", 0, request).getText()).contains("ok refs/heads/long");
 
         frontend.callApi("GET", APP + "/-/tree?revision=long&recursive=true", "")
                 .assertStatus(413);
