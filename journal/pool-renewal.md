@@ -25,7 +25,7 @@ Each round of a detach compared all refs and copied the whole ref log, and the l
 
 - compares only the names in the overlays and in the layers that the two states do not share. The ref log would name them too, but it can be cleared, and a repair changes refs without it.
 - sends what the changed refs reach beyond the previous state's bitmap, instead of negotiating with thousands of haves.
-- appends the new records to the copy's log, unless the first sequence or the tablet's generation has changed.
+- appends the new records to the copy's log, unless the first sequence has changed.
 
 A round whose chunks maintenance has deleted no longer ends the detach. The simulation runs about 1,300 later rounds in 1,000 seeds.
 

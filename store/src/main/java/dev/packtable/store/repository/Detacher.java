@@ -24,6 +24,7 @@ import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -122,7 +123,7 @@ record Detacher(
                 new RefCopier(
                         services,
                         source,
-                        () -> readCopy(copyId),
+                        () -> checkGeneration(readCopy(copyId), creation.version()),
                         pushes.forStoredPacks(),
                         trailers,
                         memory.getMaxRefCount(),
@@ -133,7 +134,8 @@ record Detacher(
             if (transaction.isRetry()) {
                 runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
             }
-            RepositoryState current = transaction.isRetry() ? source.refresh() : source;
+            RepositoryState current =
+                    transaction.isRetry() ? checkGeneration(source.refresh(), getPoolVersion(source)) : source;
             return copier.tryCopy(current) && tryMove(current, copyId, chunkGeneration, unfenced, copier, transaction);
         });
     }
@@ -150,8 +152,7 @@ record Detacher(
                 .setCreatedAs(source.getCreatedAs())
                 .setSharedRefs(copy.getRecord().getSharedRefs())
                 .setPrivateRefs(copy.getRecord().getPrivateRefs())
-                .setSequenceOffset(source.getRecord().getSequenceOffset()
-                        + source.getLoader().getManifest().getVersion())
+                .setSequenceOffset(source.getRecord().getSequenceOffset() + getPoolVersion(source))
                 .build();
         PoolWrite completion = copy.replaceRecord(copy.startWrite(), record);
         maintenance.getRetention().copyRetention(completion, source, copyId);
@@ -190,7 +191,8 @@ record Detacher(
         RepositoryRecord.Builder pointer = isRetained
                 ? source.getRecord().toBuilder()
                         .setRetainedSource(RetainedSource.newBuilder()
-                                .setCopyVersion(readCopyVersion(copy))
+                                .setCopyVersion(checkGeneration(readCopy(copy.getId()), getPoolVersion(copy))
+                                        .getRecordVersion())
                                 .setChunkGeneration(chunkGeneration))
                 : RepositoryRecord.newBuilder().setName(source.getRecord().getName());
         PoolWrite move = source.replaceRecord(
@@ -201,15 +203,20 @@ record Detacher(
         return move;
     }
 
-    /** A recovery since {@code copy} was read may have undone its completion, which the result must not hide. */
-    private long readCopyVersion(RepositoryState copy) {
-        long version = readCopy(copy.getId()).getRecordVersion();
-        if (services.metadata()
-                .wasRecoveredSince(
-                        copy.getId().pool(), copy.getLoader().getManifest().getVersion())) {
-            throw new UnavailableException("the tablet of the new pool was recovered during the detach");
+    /**
+     * Returns {@code state}, unless its tablet was recovered since {@code poolVersion}. A detach builds on its earlier writes to the copy,
+     * and on the object numbers and log records that it has read from the source. A recovery can undo either.
+     */
+    private static RepositoryState checkGeneration(RepositoryState state, long poolVersion) {
+        if (MetadataTable.getGeneration(getPoolVersion(state)) != MetadataTable.getGeneration(poolVersion)) {
+            throw new UnavailableException(
+                    "the tablet of pool " + state.getId().pool() + " was recovered during the detach");
         }
-        return version;
+        return state;
+    }
+
+    private static long getPoolVersion(RepositoryState state) {
+        return state.getLoader().getManifest().getVersion();
     }
 
     private void tryResolveOutcome(PoolId copyPool) {

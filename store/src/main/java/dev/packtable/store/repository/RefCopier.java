@@ -230,13 +230,14 @@ final class RefCopier {
             }
             output.flush();
             PushOutcome outcome = pushes.push(copy, copy, request, Channels.newInputStream(pack.position(0)), progress);
+            // This read fails first if a tablet recovery has caused a rejection.
+            copy = copyReader.get();
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
                 throw new InvalidRequestException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
             }
         } catch (IOException e) {
             throw ScratchSpace.wrapFailure(e);
         }
-        copy = copyReader.get();
     }
 
     private RoaringBitmap listCopiedObjects() {

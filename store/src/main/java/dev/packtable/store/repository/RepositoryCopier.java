@@ -7,7 +7,6 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.table.MetadataTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,6 @@ final class RepositoryCopier {
     private final LostHistoryCopier losses;
     private final int maxRefCount;
     private RefLog.@Nullable Copy log;
-    private long logGeneration;
 
     RepositoryCopier(StoreServices services, RefCopier refs, LostHistoryCopier losses, int maxRefCount) {
         this.services = services;
@@ -34,12 +32,7 @@ final class RepositoryCopier {
         try {
             refs.copyRefs(source);
             losses.copyLosses(source, refs, maxRefCount);
-            long generation =
-                    MetadataTable.getGeneration(source.getLoader().getManifest().getVersion());
-            // A recovery may have undone records that the earlier copy has.
-            log = RefLog.read(source)
-                    .copyTo(services, getCopy().getLoader().getSnapshot(), generation == logGeneration ? log : null);
-            logGeneration = generation;
+            log = RefLog.read(source).copyTo(services, getCopy().getLoader().getSnapshot(), log);
             return true;
         } catch (StaleSnapshotException _) {
             refs.discardCopiedState();
