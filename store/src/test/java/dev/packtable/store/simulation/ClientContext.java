@@ -18,4 +18,5 @@ record ClientContext(
         SortedMap<String, StaticPackOffer> staticPacksByName,
 
         int clockMarginSeconds,
+        int nameHistorySeconds,
         int poolNumberCount) {}

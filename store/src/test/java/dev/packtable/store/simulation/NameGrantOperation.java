@@ -22,9 +22,8 @@ final class NameGrantOperation extends Operation {
         GrantIssuance untimed = GrantIssuance.withoutTime(getLabel());
         if (context.model().listNameUses(name).size() == 1) {
             boolean isAccepted = repository.acceptsNameGrant(untimed);
-            // A request can be paused until the repository has lost the name and the history of that name has expired.
             checkInvariant(
-                    isAccepted || context.model().listNameUses(name).size() > 1 || wasAbsent(name),
+                    isAccepted || context.model().listNameUses(name).size() > 1 || mayHaveExpiredHistory(),
                     "the only repository of %s refuses a grant",
                     name);
         }
@@ -48,6 +47,15 @@ final class NameGrantOperation extends Operation {
                 recordOutcome(Coverage.Outcome.GRANT_OF_EARLIER_REPOSITORY_REFUSED);
             }
         }
+    }
+
+    /** A request can be paused until the only repository of the name has lost it, and the history of that name has expired. */
+    private boolean mayHaveExpiredHistory() {
+        Model.NameUse use = context.model().listNameUses(name).getFirst();
+        return use.hasEnded()
+                && (context.faults().hasClockJumped()
+                        || context.scheduler().getTimeNanos() - use.endNanos()
+                                >= TimeUnit.SECONDS.toNanos(context.nameHistorySeconds()));
     }
 
     private static long toEpochMicros(long timeNanos) {

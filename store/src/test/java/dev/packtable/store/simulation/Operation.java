@@ -35,6 +35,7 @@ abstract class Operation {
     private @Nullable Transition effect;
     private boolean isCancelled;
     private Status status = Status.RUNNING;
+    private String refusalMessage = "";
 
     /** An operation whose front end has crashed stays {@code RUNNING}. */
     enum Status {
@@ -164,6 +165,10 @@ abstract class Operation {
         return status;
     }
 
+    final boolean wasRefusedWith(String messagePrefix) {
+        return refusalMessage.startsWith(messagePrefix);
+    }
+
     /** Returns the states that {@code repositoryName} has had since this operation started. */
     final List<ModelRepository> listStates(RepositoryName repositoryName) {
         return context.model().listStatesSince(startStateIndex, repositoryName);
@@ -243,5 +248,6 @@ abstract class Operation {
                     refusal);
         }
         status = Status.REFUSED;
+        refusalMessage = String.valueOf(refusal.getMessage());
     }
 }

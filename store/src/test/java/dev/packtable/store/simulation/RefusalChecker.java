@@ -7,6 +7,8 @@ import java.util.function.Function;
 
 /** Decides whether the cause that an {@link UnavailableException} names has occurred. A front end reports one as a 503. */
 record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration gracePeriod, StepChecker steps) {
+    static final String EXHAUSTION_MESSAGE = "the pool has used its object numbers";
+
     private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_BACKLOG_AGE = Duration.ofSeconds(1);
 
@@ -43,7 +45,7 @@ record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration graceP
             return scheduler.getTimeNanos() - operation.getStartNanos() >= CALLBACK_TIMEOUT.toNanos()
                     && faults.hasDelayedSince(operation.getStartNanos());
         }
-        if (message.startsWith("the pool has used its object numbers")) {
+        if (message.startsWith(EXHAUSTION_MESSAGE)) {
             return steps.hasFewNumbers();
         }
         if (message.startsWith("the pool is overloaded")) {

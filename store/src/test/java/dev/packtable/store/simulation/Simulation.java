@@ -149,6 +149,7 @@ final class Simulation {
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
                 new TreeMap<>(),
                 thresholds.get(Threshold.CLOCK_MARGIN_SECONDS),
+                thresholds.get(Threshold.NAME_HISTORY_SECONDS),
                 thresholds.get(Threshold.POOL_NUMBER_COUNT));
         workload = new Workload(context, focus);
     }
@@ -315,7 +316,7 @@ final class Simulation {
                     "%s failed %d times without a fault",
                     operation.getLabel(),
                     attemptCount);
-            if (checker.hasFewNumbers()) {
+            if (operation.wasRefusedWith(RefusalChecker.EXHAUSTION_MESSAGE)) {
                 // The renewal of an exhausted pool waits for the lease of a crashed process to expire.
                 scheduler.sleep(Duration.ofSeconds(1));
             }

@@ -64,7 +64,7 @@ class PlacementScenarioTest {
                 TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8("one pool"), 400, 1).stream()
                         .sorted(Comparator.comparing(Cell::key))
                         .toList();
-        cluster.runUntilConverged(3);
+        int initialTabletCount = cluster.runUntilConverged(3).getTablets().size();
 
         for (int second = 0; second < 40; second++) {
             List<Cell> readCells = switch (pattern) {
@@ -88,6 +88,9 @@ class PlacementScenarioTest {
                                         .stream())
                                 .distinct())
                 .hasSizeBetween(minHostCount, maxHostCount);
+        assertThat(map.getTablets().size() - initialTabletCount)
+                .as("splits, which no merge undoes")
+                .isLessThanOrEqualTo(maxHostCount == 3 ? 0 : nodeCount);
     }
 
     private static void sendRowRead(SimulatedCluster cluster, List<Cell> cells) {
