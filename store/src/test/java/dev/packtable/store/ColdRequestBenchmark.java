@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Imports a repository up to its last first-parent commits, and pushes those one by one. It prints the sequential round
- * trips and the chunk bytes of requests that each go through a store with empty caches. See docs/architecture.md.
+ * trips and the chunk bytes of requests that each go through a store with empty caches. See docs/performance.md.
  */
 class ColdRequestBenchmark {
     private static final String GIT_DIRECTORY = System.getProperty("replay.git.directory");

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A short run of {@code packtable-bench chaos}. docs/guarantees.md has the command for the full one. */
+/** A short run of {@code packtable-bench chaos}. docs/chaos.md has the command for the full one. */
 @Tag("exclusive")
 class ChaosTest {
     /** Only ends a run that hangs. The run itself limits the duration of each request and of each recovery. */

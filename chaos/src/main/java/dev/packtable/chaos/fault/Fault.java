@@ -2,7 +2,7 @@ package dev.packtable.chaos.fault;
 
 import java.util.List;
 
-/** The faults of a schedule. docs/guarantees.md describes each. */
+/** The faults of a schedule. journal/test-workloads.md describes each. */
 public enum Fault {
     KILL_NODE,
     KILL_TWO_NODES,

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Pushes the last first-parent commits of a real repository one by one to in-memory tables, runs the compactions that
- * become due, and prints the size of a clone. docs/storage-format.md has the command.
+ * become due, and prints the size of a clone. journal/mechanisms-of-the-store.md has the command.
  */
 @EnabledIfSystemProperty(named = "replay.git.directory", matches = ".+")
 class HistoryReplayBenchmark {
