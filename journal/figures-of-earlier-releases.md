@@ -253,3 +253,179 @@ starting its JVM. The large import shared a saturated machine with two other job
 | `detach` | 2.1 / 15 | 1.0 / 39 | `repack -adb` in a shared clone |
 | `compact` | 1.6 / 7.6 | 1.0 / 39 | The same |
 | `verify` | 1.8 / 15 | 1.9 / 69 | `fsck` |
+
+## Capacity of release 0.1.0
+
+The rest of this page was measured with release 0.1.0, without TLS, on histories of up to 474 MB.
+
+### 260 processes
+
+The commands of this section and the next need a checkout of release 0.3.0 or older. The [fleet workload](../docs/load-tests.md)
+has replaced their scenarios.
+
+```
+PACKTABLE_BENCH_JAVA_OPTIONS='-Xmx5g -XX:SoftMaxHeapSize=3g' bin/packtable-bench run --systems packtable \
+    --scenarios scale --storage-nodes 60 --frontends 200 --server-cpus 0-31 --client-cpus 0-31 --base-port 12000 \
+    --cluster-option=--large-frontends=3 --frontend-mebibytes 180 --frontend-heap-mebibytes 100 --objects 2000000 --no-tls \
+    --medium-pools 3 --forks 9974 --fork-commits 2 --ageing-pushes 0 \
+    --warm-up-seconds 120 --seconds 12 --rates 0.83,1.66,8.3
+```
+
+This takes 10 minutes and 64 GiB; the cluster starts in 45 s, and the repositories are set up in 84 s. One history has 2
+million objects and three have 200,000, each with 9,974 diverged forks. The other 100 repositories are small. Together
+they store 1.2 GB, on 5.6 GB of disk. Three front ends have a 2 GiB heap, and 197 have 100 MiB, of which 33 MiB is cache.
+
+Each column is one run of commit 71cfc56, with one storage node down. Latencies are p50 / p99 in milliseconds.
+
+| Units per second | 0.83 | 1.66 | 8.3 | 8.3 through only the 3 large front ends |
+| --- | --- | --- | --- | --- |
+| Sustained | **yes** | no | **no** | **yes** |
+| Units in the run | 100 | 100 | 100 | 400 |
+| Ref poll | 18 / 45 | 22 / 144 | 2,130 / 18,700 | 6.8 / 39 |
+| Incremental fetch | 57 / 147 | 76 / 550 | 5,990 / 25,500 | 17 / 70 |
+| Small push | 85 / 249 | 124 / 881 | 10,200 / 34,600 | 28 / 99 |
+| Depth-1 clone, first byte | 221 / 606 | 305 / 2,210 | 12,500 / 33,100 | 34 / 167 |
+| Full clone, first byte | 490 / 858 | 520 / 2,470 | 18,700 / 34,200 | 19 / 63 |
+| Slowest full clone, MB/s | 129 | 51 | 7 | 115 |
+| Failed requests | 0 | 0 | 12%; the sampled ones were HTTP 503 | 0 |
+| Cores used: front ends; storage nodes; clients | 12.3; 3.1; 1.0 | 20.7; 4.0; 1.9 | 25.2; 3.8; 2.0 | 11.4; 4.1; 8.5 |
+| CPU of the busiest over the mean: front ends; storage nodes | 2.3; 2.0 | 2.3; 2.2 | 2.2; 1.7 | 1.0; 4.0 |
+
+No answer was wrong, and no process exited. A run of 100 units has only 100 full clones and 700 pushes.
+
+**The machine's CPU saturates first**, in the small front ends. A unit costs 13 to 18 CPU seconds through all 200, and 1.95
+through the large ones. About 40% of the former is JIT compilation, since each small front end has served only a few
+hundred requests. They also read and verify every byte of every clone. The storage nodes are far from their limit: at 8.3
+units per second the busiest uses 0.3 cores.
+
+| Footprint | Small front end | Storage node |
+| --- | --- | --- |
+| Proportional set size after the load, mean; largest | 169 MiB; 176 MiB | 140 MiB; 302 MiB |
+| Threads | 20 to 39 | 29 to 32 |
+
+All 260 processes together use 1.8 cores in the first 5 s without load.
+
+### Faults and repair times
+
+The [history checker](../docs/guarantees.md) ran on that cluster, at commit 902cd9a, while it served 0.83 units per second. Start
+the load with the command above, but with `--scenarios steady-mix --rates 0.83 --seconds 30 --warm-up-seconds 60
+--cluster-option=--storage-setting=dead_node_timeout=30s`. Once it has warmed up, run:
+
+```
+bin/packtable-bench chaos --scenario attach --clients 2 --cluster-dir local/bench/packtable
+```
+
+The run takes 9 minutes. It found **no violation** in 61,754 operations with 10,182 acknowledged pushes and 9 faults.
+
+| Fault | Time from the fault until every tablet had 3 replicas |
+| --- | --- |
+| A node restarted with an emptied disk | 16 s |
+| A node with 76 MB lost for good | 36 s, of which 30 s is `dead_node_timeout` |
+| A zone of 20 nodes killed, and restarted within 43 s | 48 s |
+| A rolling restart of all 260 processes, which took 198 s | 202 s |
+
+With so little data per node, these times measure detection and start-up. Copying adds at least 10 s per GB.
+
+The final `verify` repaired nothing. One that runs while a node catches up or a tablet moves can report repaired copies,
+because it counts the cells that the new replica has not copied yet.
+
+### Cost against the cluster's size
+
+The tables give the CPU time of all processes per request, in milliseconds, with 32 closed-loop clients: the median and range
+of 3 runs. It includes idle work and JIT compilation. The goal is a ratio of at most 1.25. The figures are from a
+development build.
+
+```
+bin/packtable-bench run --systems packtable --scenarios request-cost --objects 200000 --seed 100001 --fork-commits 2 \
+    --frontends 3 --cluster-option=--large-frontends=2 --frontend-heap-mebibytes 2048 --no-tls --grace-seconds 15 \
+    --cluster-option=--jvm-option=-XX:-UseDynamicNumberOfCompilerThreads --server-cpus CPUS --client-cpus CPUS OPTIONS
+```
+
+### Forks
+
+**Cost is flat from 500 to 50,000 forks.** Both pools have 500 active forks, in one cluster on 10 cores
+(`--cost-forks 500,50000 --warm-up-seconds 160 --seconds 10`).
+
+| Forks in the pool | 500 | 50,000 | Ratio |
+| --- | --- | --- | --- |
+| Ref poll | 0.58 (0.55 to 0.59) | 0.58 (0.58 to 0.59) | 1.01 |
+| Incremental fetch | 1.44 (1.43 to 1.45) | 1.53 (1.45 to 1.57) | 1.06 |
+| Depth-1 clone | 5.7 (5.6 to 6.2) | 5.5 (5.4 to 5.8) | 0.96 |
+| Full clone | 40 (38 to 56) | 40 (37 to 52) | 1.01 |
+| Small push | 14.4 (12.7 to 18.4) | 15.0 (12.9 to 15.9) | 1.05 |
+
+### Storage nodes
+
+**On 32 cores, reads are flat from 6 to 60 nodes. Pushes are not** (`--cost-forks 500 --warm-up-seconds 88 --seconds 6
+--storage-nodes N`). Pairs of figures are for 6 and for 60 nodes.
+
+| Storage nodes | 6 | 60 | Ratio | Of that, compilation | Of that, storage nodes | Storage requests |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ref poll | 0.68 (0.68 to 0.69) | 0.64 (0.63 to 0.66) | 0.94 | 0.00; 0.02 | 0.06; 0.10 | 1.0; 1.0 |
+| Incremental fetch | 1.47 (1.46 to 1.55) | 1.41 (1.40 to 1.41) | 0.96 | 0.01; 0.02 | 0.11; 0.16 | 2.0; 2.0 |
+| Depth-1 clone | 6.4 (6.4 to 7.2) | 6.5 (6.3 to 6.6) | 1.02 | 0.05; 0.26 | 0.39; 0.93 | 2.0; 2.0 |
+| Full clone | 38 (35 to 40) | 45 (41 to 48) | 1.18 | 3.1; 4.8 | 2.0; 9.9 | 2.0; 2.3 |
+| Small push | 15.4 (13.7 to 24.2) | 27.7 (22.2 to 28.7) | **1.80** | 0.4; 4.2 | 5.6; 15.3 | 15.1; 18.3 |
+
+The same clusters on 11 cores each had a longer warm-up (`--warm-up-seconds 340 --seconds 15`). They serve fewer requests,
+so their fixed costs weigh more.
+
+| Storage nodes | 6 | 60 | Ratio | Of that, compilation | Of that, storage nodes |
+| --- | --- | --- | --- | --- | --- |
+| Ref poll | 0.54 (0.53 to 0.55) | 0.62 (0.61 to 0.63) | 1.13 | 0.00; 0.01 | 0.05; 0.11 |
+| Incremental fetch | 1.35 (1.27 to 1.36) | 1.65 (1.64 to 1.66) | 1.22 | 0.00; 0.09 | 0.10; 0.29 |
+| Depth-1 clone | 6.0 (5.9 to 6.4) | 7.5 (7.4 to 7.8) | 1.25 | 0.04; 0.81 | 0.40; 2.04 |
+| Full clone | 34 (33 to 37) | 45 (44 to 46) | **1.33** | 2.4; 5.3 | 2.5; 11.8 |
+| Small push | 14.8 (13.5 to 15.2) | 22.3 (16.1 to 28.1) | **1.51** | 0.1; 2.0 | 5.9; 13.5 |
+
+Without load, the clusters use 0.1 and 0.6 to 0.8 cores. Without compilation, a push's ratio is 1.32 on 32 cores and 1.38 on
+11. Each of 60 nodes gets a tenth of the chunk writes, so fewer of them share a thread wake-up or an fsync.
+
+### Index load of duplicate pushes
+
+```
+bin/packtable-bench run --systems packtable --scenarios concurrent-duplicates --no-tls --objects 700000 --storage-nodes 60 \
+    --frontends 4 --cluster-option=--large-frontends=3 --server-cpus 0-31 --client-cpus 0-31 --repeats 1
+```
+
+Six concurrent pushes of 505,114 duplicates into one pool take 7.5 s (5.6 to 8.6). The table has 6 runs on new clusters, 3 each
+of 7f315eb and e7e2632. The goal is that no node has over 3 times the mean index load.
+
+| Load | All 60 nodes | Busiest node over the mean |
+| --- | --- | --- |
+| Bytes served: local indexes, object-index rows and data | 480 to 650 MB | 1.8 (1.5 to 1.9) |
+| Storage requests of all kinds | 30,100 to 31,700 | 1.3 (1.2 to 1.4) |
+| CPU time | 35 to 42 s | 1.9 (1.4 to 2.1) |
+| Object-index rows alone | 5,400 to 10,700 | **46** (30 to 60) |
+
+The goal holds for a node's whole load, and not for object-index rows alone. A large push finds its duplicates by scanning
+the pool's local indexes, which are chunks, and so are spread over all nodes by their hashes. It reads object-index rows only
+for objects outside its pack, at most 0.4% as many as it has duplicates. A pool's rows are adjacent, and stay on 3 nodes
+until their tablet [splits](../docs/replicated-table.md#placement).
+
+### Extrapolation: 1,000 front ends, 300 storage nodes, 1 million repositories
+
+**This size has not been run.** The table scales the figures of the 260 processes linearly, to 40 units per second.
+
+| | Estimate |
+| --- | --- |
+| CPU in use | 56 cores on front ends and 20 on storage nodes with warm caches; 320 and 120 with none |
+| Network | Up to 320 Gbit/s to clients |
+| Connections | 600 per front end, and over 2,000 per storage node; raise the limit of open files |
+| Tablets | 1,225 at first. The placement leader pings 300 nodes each second. |
+| Metadata | 400 MB, or 17 MB per Raft group, on disk |
+
+## Sizing, from builds of 0.2.0
+
+| Resource | Provide | Measured |
+| --- | --- | --- |
+| Front-end CPU | 8 cores per unit per second | 6.9 CPU s per unit, with TLS and with caches that hold the busy pool |
+| Front-end memory | 1.8 times the stored size of the busy pools, and at least 1 GiB | With 4 GiB, the chunk cache has 2.2 GiB. A front end that held a 1.74 GB pack and 1,000 forks peaked at 3,830 MiB. |
+| Front-end heap | The default is 30% of the memory. With 4 GiB, one push can have [about 16 million objects](../docs/limits.md#memory-of-a-push). | |
+| Storage CPU | 1 core per unit per second | 0.5 CPU s per unit if the front ends' caches hold the busy pool |
+| Storage disk, over all nodes | 5 times the packed size of each pool, plus 3 times the largest pool for compaction, plus `min_free_disk` per node | A pack of 1.74 GB took 2.9 GB per replica. Of that, the object index takes about 62 bytes per object. |
+| Storage memory | 2 GiB of heap and 2 GiB more, and the rest as page cache. The default heap is a quarter of the memory, so below 8 GiB set [`-Xmx2g`](../docs/configuration.md#environment). | Metadata, including the [event feed](../docs/events.md), is on disk, and [its cache is bounded](../docs/replicated-table.md#cells-checkpoints-and-snapshots). Only the content store's filters grow with the data, by 10 bits per object. |
+| Network | 32 Gbit/s per unit per second from the front ends, and as much again into them for what they do not cache | A unit is up to 4 GB of packs. Without the `fq` queueing discipline, BBR paces with timers, and a send took half as much CPU again as with CUBIC. |
+
+The measurements are from builds of 0.2.0, in the [production configuration](../docs/benchmark.md), whose largest history has 1.74 GB. Most of a
+unit's cost is proportional to its bytes, so scale them by the size of your busy repositories.
