@@ -138,7 +138,7 @@ bin/packtable-bench chaos --output-dir local/chaos-20 --seed-count 20 --parallel
 | The store simulation | 497b61f | 10,000 of 10,000 seeds passed. |
 | A model tester's separate checker, on 14 seeds with 225 faults and 17,556 acknowledged writes | 497b61f | Every history was linearizable. It reported 9 failed requests: 2 clones beside a force push, which are a [known issue](../docs/known-issues.md), 4 reads with the `object_token` of a paused or killed front end, 2 refusals during a pause or partition, and a paused fetch whose ref was deleted and collected. |
 | Power loss of every node under load | 4614c73 | 3 of 3 clusters passed, with 1,412 to 1,453 acknowledged pushes each. They shared one power loss, in which the machine's processes were killed and its disk dropped unsynced writes. |
-| `attach --clients 2`, on 200 front ends and 60 storage nodes | 4614c73 | Passed: 70,578 operations, 10,230 acknowledged pushes and 9 faults. The cluster held 40,000 repositories, and served the hosting mix during the faults. [Capacity](../docs/capacity.md#faults-and-repair-times) has the command. |
+| `attach --clients 2`, on 200 front ends and 60 storage nodes | 4614c73 | Passed: 70,578 operations, 10,230 acknowledged pushes and 9 faults. The cluster held 40,000 repositories, and served the hosting mix during the faults. [Capacity](#faults-and-repair-times) has the command. |
 | A rolling upgrade of 5 storage nodes and 3 front ends from 0.2.0, a rollback, a second upgrade and the finalization | 9a53a5a | No request failed, and none of 5,803 pushes or their events was lost, beside clones, GC and compaction. Each front end got no traffic during its restart. |
 
 The last run of 20 seeds with release 0.2.0 [passed 15](chaos-workload.md#what-it-found-after-the-fixes): four had a needless 503,

@@ -362,3 +362,12 @@ sequenceDiagram
     M-->>F: applied
     F-->>G: ok
 ```
+
+## Retention
+
+Each `RefLogRecord` has the time of the storage nodes, and a push that drops history puts the `h` cell. GC then reads the records
+that are newer than the `j` cell, looks up their old IDs, and adds them to buckets of 1/32 of the retention period. A bucket has two bitmaps:
+the old IDs, and the objects that those reach and that neither the refs nor a newer bucket did. GC keeps those objects, and drops the oldest
+bucket when its last loss has expired. A restore looks for its ID in the buckets and in the newer records.
+
+A detach pushes the retained history under temporary refs, and builds the buckets again from the copied ref log.
