@@ -6,11 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Schedules the computation of the calling thread's request. A thread without a request computes in place. */
 public final class RequestCpu {
+    private static volatile @Nullable Runnable yieldHook;
+
     private RequestCpu() {}
+
+    /** Makes all computations of the process call {@code hook} often, even those without a request. It may only yield the core. */
+    public static void setYieldHook(@Nullable Runnable hook) {
+        yieldHook = hook;
+    }
 
     /** Runs {@code task}, which processes {@code byteCount} bytes, unless the request is cancelled. */
     public static <T> T compute(long byteCount, Supplier<T> task) {
-        // Other requests may be waiting for the result, so this does not yield.
+        // Other requests may be waiting for the result, so this keeps any CPU permit.
+        runYieldHook();
         RequestCancellation.throwIfCancelled();
         return byteCount <= RequestMemory.SMALL_BYTES ? task.get() : callOnPlatformThread(task::get);
     }
@@ -77,11 +85,20 @@ public final class RequestCpu {
         }
     }
 
-    /** Lets other requests compute, if this thread has a CPU permit and its time slice has ended. */
+    /** Lets other requests compute, if the time slice of this thread's CPU permit has ended, or if small requests need its core. */
     public static void yieldCpu() {
         CpuPermit permit = findCpuPermit();
         if (permit != null) {
             permit.renewIfExpired();
+        } else {
+            runYieldHook();
+        }
+    }
+
+    private static void runYieldHook() {
+        Runnable hook = yieldHook;
+        if (hook != null) {
+            hook.run();
         }
     }
 

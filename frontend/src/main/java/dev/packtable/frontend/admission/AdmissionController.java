@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.CoreYielder;
 import dev.packtable.frontend.request.CpuLimiter;
 import dev.packtable.frontend.request.CpuShares;
 import dev.packtable.store.MemoryPool;
@@ -34,6 +35,7 @@ public final class AdmissionController {
     private final Map<Workload, LongAdder> refusalCounts = new EnumMap<>(Workload.class);
     private final CpuLimiter cpuLimiter = new CpuLimiter(Runtime.getRuntime().availableProcessors());
     private final CpuShares cpuShares = new CpuShares();
+    private final PushPacer pushPacer = new PushPacer(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final MemoryPool memory;
     private final RateLimits rateLimits;
     private final SlowClients slowClients;
@@ -87,6 +89,7 @@ public final class AdmissionController {
      */
     public void runControlLoop(int backlog) {
         cpuShares.decayCounters();
+        CoreYielder.setContended(cpuShares.isContended());
         // Without clients, one more pass clears what the last ones left behind.
         boolean wasIdle = isIdle;
         isIdle = backlog == 0 && !shedder.isOverloaded();
@@ -135,6 +138,10 @@ public final class AdmissionController {
 
     CpuLimiter getCpuLimiter() {
         return cpuLimiter;
+    }
+
+    PushPacer getPushPacer() {
+        return pushPacer;
     }
 
     CpuShares getCpuShares() {

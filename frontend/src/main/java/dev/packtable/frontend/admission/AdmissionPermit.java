@@ -13,6 +13,8 @@ import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.apache.commons.io.output.CountingOutputStream;
@@ -56,6 +58,28 @@ public final class AdmissionPermit implements AutoCloseable {
     public void admitNewCommand(Workload workload) {
         rateCharge.chargeSubject(/* isContinuation= */ false);
         controller.getShedder().checkNewCommand(request, key, workload);
+        if (workload == Workload.PUSH && isCrowdingOut()) {
+            awaitPacedStart();
+        }
+    }
+
+    private boolean isCrowdingOut() {
+        return controller.getCpuShares().isContended() && request.getUsage().isSubjectDominant();
+    }
+
+    private void awaitPacedStart() {
+        OptionalLong delayNanos = controller.getPushPacer().tryReserveStart(System.nanoTime());
+        if (delayNanos.isEmpty()) {
+            request.getUsage().chargeRefusal();
+            throw controller.createRefusal(Workload.PUSH, key);
+        }
+        try {
+            TimeUnit.NANOSECONDS.sleep(delayNanos.getAsLong());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("the request was cancelled", e);
+        }
+        rateCharge.throwIfBlocked();
     }
 
     /** Exempts the request from rate limits. */
@@ -181,6 +205,9 @@ public final class AdmissionPermit implements AutoCloseable {
     /** Releases the slot and the memory. The permit can be used again, for the next command of a connection. */
     @Override
     public void close() {
+        if ((currentWorkload == Workload.PUSH || currentWorkload == Workload.COMMIT) && isCrowdingOut()) {
+            controller.getPushPacer().recordCost(request.measureCpuNanos());
+        }
         releaseSlot();
         responseMemory.close();
         sentFraction = () -> 1;

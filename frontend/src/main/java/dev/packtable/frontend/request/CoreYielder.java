@@ -1,5 +1,6 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.RequestCpu;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -16,6 +17,8 @@ public final class CoreYielder {
 
     static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
     static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final ThreadLocal<CoreYielder> THREAD_YIELDER = ThreadLocal.withInitial(CoreYielder::new);
 
     private static volatile long lastActivityNanos = System.nanoTime() - ACTIVITY_WINDOW_NANOS;
 
@@ -42,6 +45,17 @@ public final class CoreYielder {
         // Under load, most calls only read the field.
         if (nowNanos - lastActivityNanos > YIELD_INTERVAL_NANOS) {
             lastActivityNanos = nowNanos;
+        }
+    }
+
+    /** While one subject crowds out another, the platform threads without a CPU permit yield too, as in a compaction. Thread-safe. */
+    public static void setContended(boolean isContended) {
+        RequestCpu.setYieldHook(isContended ? CoreYielder::yieldPlatformThread : null);
+    }
+
+    private static void yieldPlatformThread() {
+        if (!Thread.currentThread().isVirtual()) {
+            THREAD_YIELDER.get().yieldIfDue(System.nanoTime(), () -> false);
         }
     }
 

@@ -21,6 +21,9 @@ public final class CpuShares {
 
     private static final int MAX_PENDING_INTERVAL_COUNT = 20;
 
+    /** A subject that was served is expected to send another request within this many intervals. */
+    static final int CONTENTION_INTERVAL_COUNT = 100;
+
     private final AtomicLongArray subjectNanos = new AtomicLongArray(COUNTER_COUNT);
     private final AtomicLongArray poolNanos = new AtomicLongArray(COUNTER_COUNT);
     private final LongAdder addedNanos = new LongAdder();
@@ -28,6 +31,8 @@ public final class CpuShares {
     private volatile long totalNanos = MIN_TOTAL_NANOS;
     private volatile int activeSubjectCount;
     private volatile boolean hasDominantSubject;
+    private volatile boolean hasServedCrowdedOutSubject;
+    private volatile int remainingContentionIntervalCount;
 
     /** The counters of one subject and one pool. */
     public final class Account {
@@ -55,6 +60,13 @@ public final class CpuShares {
             return hasDominantSubject && subjectNanos.get(subjectIndex) < totalNanos / 4;
         }
 
+        /** Records a successful request. The 401 that git's first request gets is no reason to slow another subject. */
+        void recordSuccess() {
+            if (!hasServedCrowdedOutSubject && isSubjectCrowdedOut()) {
+                hasServedCrowdedOutSubject = true;
+            }
+        }
+
         /** Returns whether the subject has used most of the CPU time while another subject was active. */
         boolean isSubjectDominant() {
             return activeSubjectCount > 1 && subjectNanos.get(subjectIndex) > totalNanos / 2;
@@ -65,8 +77,16 @@ public final class CpuShares {
         return new Account(computeIndex(subject.hashCode()), computeIndex(poolId));
     }
 
+    /** Returns whether one subject uses most of the CPU time, and another has recently been served beside it. */
+    public boolean isContended() {
+        return hasDominantSubject && remainingContentionIntervalCount > 0;
+    }
+
     /** Call it ten times a second, from one thread. */
     public void decayCounters() {
+        int remainingCount = Math.max(0, remainingContentionIntervalCount - 1);
+        remainingContentionIntervalCount = hasServedCrowdedOutSubject ? CONTENTION_INTERVAL_COUNT : remainingCount;
+        hasServedCrowdedOutSubject = false;
         pendingIntervalCount++;
         if (addedNanos.sum() < MIN_DECAYED_NANOS
                 && pendingIntervalCount < MAX_PENDING_INTERVAL_COUNT

@@ -92,6 +92,9 @@ public final class RequestTracker {
                 .record(elapsedNanos, TimeUnit.NANOSECONDS);
         request.getExecutor().chargeMainThread();
         request.getUsage().reportIncrement(usageListener, 1, Problem.isRetryable(status) ? 1 : 0);
+        if (status < Problem.BAD_REQUEST) {
+            request.getUsage().recordSuccess();
+        }
         if (hasAccessLog && !request.getUsage().isExempt()) {
             AccessLog.writeLine(request, elapsedNanos, roundTripCount);
         } else {

@@ -91,6 +91,13 @@ public final class RequestUsage {
         }
     }
 
+    void recordSuccess() {
+        CpuShares.Account current = account;
+        if (current != null) {
+            current.recordSuccess();
+        }
+    }
+
     /** Call it when the request ends. A virtual thread that outlives it, such as a poller of the JDK, then counts for nobody. */
     void clearAccount() {
         account = null;

@@ -121,6 +121,52 @@ final class AdmissionControllerTest {
         }
     }
 
+    @Test
+    void pacesPushesOfDominantSubjectOnlyAfterAnotherSubjectIsServed() {
+        var _ = admission.getPushPacer().tryReserveStart(System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+        Consumer<ActiveRequest> heavyHandler = request ->
+                IntStream.range(0, 100_000).forEach(_ -> request.getUsage().chargeRefusal());
+        runCommand("heavy", Workload.SMALL, heavyHandler);
+        admission.runControlLoop(1);
+        runCommand("anonymous", Workload.SMALL, request -> request.setStatus(401));
+        admission.runControlLoop(1);
+        assertThat(runCommand("heavy", Workload.PUSH, _ -> {})).isTrue();
+
+        runCommand("light", Workload.SMALL, _ -> {});
+        admission.runControlLoop(1);
+
+        assertThat(runCommand("heavy", Workload.PUSH, _ -> {})).isFalse();
+        assertThat(runCommand("heavy", Workload.SMALL, _ -> {})).isTrue();
+        for (int i = 0; i < 100; i++) {
+            assertThat(admission.getCpuShares().isContended()).isTrue();
+            runCommand("heavy", Workload.SMALL, heavyHandler);
+            admission.runControlLoop(1);
+        }
+        assertThat(runCommand("heavy", Workload.PUSH, _ -> {}))
+                .as("10 s after the other subject's request")
+                .isTrue();
+        runCommand("light", Workload.SMALL, _ -> {});
+        admission.runControlLoop(1);
+        assertThat(runCommand("light", Workload.PUSH, _ -> {})).isTrue();
+    }
+
+    /** Returns whether the command was admitted, after its request has ended. */
+    private boolean runCommand(String subject, Workload workload, Consumer<ActiveRequest> handler) {
+        ActiveRequest request = new ActiveRequest("test", new TestConnection());
+        CompletableFuture.runAsync(
+                        () -> tracker.trackRequest(request, "test", () -> {
+                            try (AdmissionPermit permit = admission.createPermit(request, subject, subject + "/app")) {
+                                permit.admitNewCommand(workload);
+                                handler.accept(request);
+                            } catch (UnavailableException e) {
+                                var _ = request.recordFailure(e);
+                            }
+                        }),
+                        task -> request.startThread(0, task))
+                .join();
+        return request.getStatus() == 200;
+    }
+
     private void growBacklog(int connectionsPerInterval, long delayNanos) {
         for (int i = 1; i <= OverloadDetector.MIN_LATE_INTERVAL_COUNT; i++) {
             for (int count = 0; count < connectionsPerInterval; count++) {
