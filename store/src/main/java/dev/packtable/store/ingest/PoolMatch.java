@@ -1,10 +1,8 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.layout.SegmentContent;
-import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.StoreServices;
-import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget.Item;
 import java.util.Arrays;
@@ -20,13 +18,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param duplicates the numbers of the pool's objects that the client has proved to have
  */
 record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
-
-    /** Returns whether the pack is small, and none of its objects is known to be in the pool. Reads nothing. */
-    static boolean isLikelyAllNew(ObjectLoader loader, SpooledPack pack) {
-        return !pack.getRuntime().exceeds(Threshold.OPTIMISTIC_PUSH_OBJECT_COUNT, pack.getEntryCount())
-                && IntStream.range(0, pack.getEntryCount())
-                        .noneMatch(entry -> loader.isNumberCached(pack.getId(entry)));
-    }
 
     static PoolMatch assumeAllNew(PackIndex packIndex) {
         int[] numbers = new int[packIndex.getPack().getEntryCount()];

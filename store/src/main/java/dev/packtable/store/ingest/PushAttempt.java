@@ -98,12 +98,12 @@ record PushAttempt(
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }
         // Most small pushes have no duplicate, and staging reads the index rows anyway, so they try without a lookup.
-        boolean assumesAllNew = retry.isFirst()
-                && !hasOldTip(commands)
-                && !SizeLimit.isSet(state)
-                && PoolMatch.isLikelyAllNew(loader, packIndex.getPack());
-        PoolMatch match =
-                assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(services, loader, packIndex);
+        DuplicatePredictor predictor = new DuplicatePredictor(state, packIndex.getPack());
+        boolean assumesAllNew =
+                retry.isFirst() && !hasOldTip(commands) && !SizeLimit.isSet(state) && predictor.isLikelyAllNew();
+        PoolMatch match = assumesAllNew
+                ? PoolMatch.assumeAllNew(packIndex)
+                : predictor.recordLookup(PoolMatch.compute(services, loader, packIndex));
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = loader.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
         PushValidator validator = new PushValidator(services, snapshot, packIndex, match, commands);

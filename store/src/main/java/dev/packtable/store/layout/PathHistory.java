@@ -223,26 +223,46 @@ final class PathHistory {
                 .boxed()
                 .gather(Gatherers.windowFixed(ObjectIndex.BATCH_SIZE))
                 .forEach(entries -> {
-                    List<ObjectId> ids = entries.stream()
-                            .map(entry -> externalIds.get(entry.intValue()))
-                            .toList();
-                    RoaringBitmap numbers = new RoaringBitmap();
-                    objectIndex.readCells(
-                            loader.getPoolId(),
-                            ids.stream().distinct().sorted().toList(),
-                            (cell, _) -> numbers.add(cell.object().number()));
-                    numbers.and(olderObjects);
-                    Map<ObjectId, List<ObjectInfo>> infosById =
-                            loader.readInfos(numbers).values().stream().collect(Collectors.groupingBy(ObjectInfo::id));
-                    for (int entry : entries) {
-                        infosById.getOrDefault(externalIds.get(entry), List.of()).stream()
-                                .filter(info -> info.group() == getGroup(entry)
-                                        || upstream.reachable().contains(info.number()))
-                                .min(Comparator.comparing(info -> info.group() != getGroup(entry)))
-                                .ifPresent(info -> previousKeys[entry] = SpooledPack.toPoolKey(info.number()));
+                    // Most previous versions are the stored delta bases, whose numbers need no lookup.
+                    List<Integer> unresolved = selectPreviousVersions(
+                            entries,
+                            Codecs.collectBitmap(entries.stream()
+                                    .mapToInt(pack::getBaseKey)
+                                    .filter(key -> key < NO_BASE)
+                                    .map(SpooledPack::toNumber)));
+                    if (!unresolved.isEmpty()) {
+                        selectPreviousVersions(unresolved, readIndexedNumbers(unresolved));
                     }
                 });
         externalIds.clear();
+    }
+
+    private RoaringBitmap readIndexedNumbers(List<Integer> entries) {
+        RoaringBitmap numbers = new RoaringBitmap();
+        objectIndex.readCells(
+                loader.getPoolId(),
+                entries.stream()
+                        .map(entry -> externalIds.get(entry.intValue()))
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                (cell, _) -> numbers.add(cell.object().number()));
+        return numbers;
+    }
+
+    /** Sets the previous versions that are among {@code candidates}, and returns the other {@code entries}. */
+    private List<Integer> selectPreviousVersions(List<Integer> entries, RoaringBitmap candidates) {
+        Map<ObjectId, List<ObjectInfo>> infosById =
+                loader.readInfos(RoaringBitmap.and(candidates, olderObjects)).values().stream()
+                        .collect(Collectors.groupingBy(ObjectInfo::id));
+        for (int entry : entries) {
+            infosById.getOrDefault(externalIds.get(entry), List.of()).stream()
+                    .filter(info -> info.group() == getGroup(entry)
+                            || upstream.reachable().contains(info.number()))
+                    .min(Comparator.comparing(info -> info.group() != getGroup(entry)))
+                    .ifPresent(info -> previousKeys[entry] = SpooledPack.toPoolKey(info.number()));
+        }
+        return entries.stream().filter(entry -> previousKeys[entry] == NO_BASE).toList();
     }
 
     private int getGroup(int entry) {

@@ -22,8 +22,10 @@ public enum Threshold {
 
     /** A larger ref log record is stored in chunks. */
     REF_LOG_CELL_BYTES(4 << 10),
-    /** A push of more objects looks them up before it stores them. */
+    /** A push of more objects looks them up before it stores them, subject to {@link #EMPTY_LOOKUP_COUNT}. */
     OPTIMISTIC_PUSH_OBJECT_COUNT(64),
+    /** After more consecutive lookups without a duplicate, the repository's pushes that fit a batch skip theirs. */
+    EMPTY_LOOKUP_COUNT(3),
     /** A push of more objects may scan the pool's local indexes instead of looking each up. */
     INDEX_LOOKUP_OBJECT_COUNT(2048),
     /** A larger pushed segment is written on platform threads, and its numbers are not cached. */

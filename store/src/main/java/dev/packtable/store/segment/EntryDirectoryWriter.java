@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Builds the {@link EntryDirectory} of one segment. Not thread-safe. */
@@ -110,8 +111,8 @@ final class EntryDirectoryWriter {
     }
 
     /**
-     * Passes the pages to {@code chunkWriter}. The record has the chain base of each entry that is
-     * likely the newest version of a path, or is among {@code crossChunkBases}.
+     * Passes the pages to {@code chunkWriter}. The record has the chain base of each entry. If those are too many, it has
+     * only those of entries that are likely the newest version of a path, or are among {@code crossChunkBases}.
      */
     EntryDirectoryRecord finish(RoaringBitmap crossChunkBases, Function<byte[], ChunkPointer> chunkWriter) {
         int rowCount = rows.position() / EntryDirectory.ROW_BYTES;
@@ -124,6 +125,11 @@ final class EntryDirectoryWriter {
         int pageBytes = pageRowCount * EntryDirectory.ROW_BYTES;
         int chunkRowCount = pageRowCount * Math.max(1, runtime.getThreshold(Threshold.CHUNK_BYTES) / pageBytes);
         RoaringBitmap chainTips = new RoaringBitmap();
+        boolean listsAllChainBases = IntStream.range(0, rowCount)
+                        .filter(row ->
+                                rows.getInt(row * EntryDirectory.ROW_BYTES + CHAIN_BASE_OFFSET) != DeltaSource.NO_BASE)
+                        .count()
+                <= MAX_CHAIN_TIP_COUNT;
         for (int start = 0; start < rowCount; start += chunkRowCount) {
             byte[] chunk = new byte[Math.min(chunkRowCount, rowCount - start) * EntryDirectory.ROW_BYTES];
             for (int offset = 0; offset < chunk.length; offset += EntryDirectory.ROW_BYTES) {
@@ -133,7 +139,7 @@ final class EntryDirectoryWriter {
                 int chainBase = rows.getInt(rowOffset + CHAIN_BASE_OFFSET);
                 if (record.getChainBasesCount() < MAX_CHAIN_TIP_COUNT
                         && chainBase != DeltaSource.NO_BASE
-                        && (!innerEntries.contains(number) || crossChunkBases.contains(number))) {
+                        && (listsAllChainBases || !innerEntries.contains(number) || crossChunkBases.contains(number))) {
                     chainTips.add(number);
                     record.addChainBases(chainBase);
                 }

@@ -5,17 +5,20 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RoundTripCounter;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.maintenance.TestMaintenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,16 +40,75 @@ class ColdPushTest {
             }
             ObjectId parent = tip;
             tip = fixture.history.createCommit(files, parent);
-            byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
-            RoundTripCounter counter = new RoundTripCounter();
-            try (RepositoryStore store =
-                    counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
-                assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, tip, pack))
-                        .isEqualTo(UPDATED);
-            }
-            roundTripCounts.add(counter.getRoundTripCount());
+            roundTripCounts.add(countPushRoundTrips(fixture, directory, tip, parent));
         }
 
         assertThat(roundTripCounts).allMatch(count -> count <= 7);
+    }
+
+    /** After the revert, the next delta base is in the middle of a compacted chain, which continues in the oldest segment. */
+    @Test
+    void revertedFileCostsNoFurtherRoundTrip(@TempDir Path directory) throws IOException {
+        StoreFixture fixture = new StoreFixture(directory);
+        ObjectId tip = importFiles(fixture, 600);
+        for (int edit = 1; edit <= 40; edit++) {
+            tip = fixture.history.createCommit(Map.of("file0", TestHistory.createText(0) + "edit".repeat(edit)), tip);
+            fixture.push(UPSTREAM, MAIN, tip);
+            TestMaintenance.compactWhileDue(fixture);
+        }
+        String reverted = TestHistory.createText(0) + "edit".repeat(10);
+        ObjectId parent = fixture.history.createCommit(Map.of("file0", reverted, "file1", "replaced"), tip);
+        fixture.push(UPSTREAM, MAIN, parent);
+        tip = fixture.history.createCommit(Map.of("file0", reverted + "other"), parent);
+
+        assertThat(countPushRoundTrips(fixture, directory, tip, parent)).isLessThanOrEqualTo(7);
+    }
+
+    @Test
+    void compactionDoesNotLookUpTheDeltaBasesOfPushes(@TempDir Path directory) throws IOException {
+        StoreFixture fixture = new StoreFixture(directory);
+        Random random = new Random(1);
+        ObjectId tip = importFiles(fixture, 600);
+        for (int push = 0; push < 2; push++) {
+            Map<String, String> files = new HashMap<>();
+            files.put("random" + push, TestHistory.createRandomBytes(random, 40 << 10));
+            for (int i = 50 * push; i < 50 * (push + 1); i++) {
+                files.put("file" + i, TestHistory.createText(i) + "edit");
+            }
+            tip = fixture.history.createCommit(files, tip);
+            fixture.push(UPSTREAM, MAIN, tip);
+        }
+        var keysRead = fixture.metrics.counter("packtable.object.index.keys.read");
+        double startCount = keysRead.count();
+
+        TestMaintenance.compactWhileDue(fixture);
+
+        assertThat(fixture.store.open(UPSTREAM).getPoolStatistics().segmentCount())
+                .isEqualTo(2);
+        assertThat(keysRead.count() - startCount).isLessThan(10);
+    }
+
+    /** The random file makes the first segment too large to be merged with later pushes. */
+    private static ObjectId importFiles(StoreFixture fixture, int fileCount) throws IOException {
+        Map<String, String> files = new HashMap<>();
+        files.put("random", TestHistory.createRandomBytes(new Random(0), 400 << 10));
+        for (int i = 0; i < fileCount; i++) {
+            files.put("file" + i, TestHistory.createText(i));
+        }
+        ObjectId tip = fixture.history.createCommit(files);
+        fixture.push(UPSTREAM, MAIN, tip);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        return tip;
+    }
+
+    private static int countPushRoundTrips(StoreFixture fixture, Path directory, ObjectId tip, ObjectId parent)
+            throws IOException {
+        byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, tip, pack))
+                    .isEqualTo(UPDATED);
+        }
+        return counter.getRoundTripCount();
     }
 }
