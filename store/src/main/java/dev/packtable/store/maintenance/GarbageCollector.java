@@ -70,7 +70,8 @@ final class GarbageCollector {
     /** Returns the number of objects that died. If {@code isRequested}, none is kept for a push whose front end has failed. */
     int collect(boolean isRequested) {
         RoaringBitmap initialObjects = initialLoader.listLiveNumbers();
-        markMembers(_ -> true, initialLoader.getManifest().getVersion());
+        RoaringBitmap firstHistory =
+                markMembers(_ -> true, initialLoader.getManifest().getVersion());
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
         garbage.andNot(retained);
         if (!garbage.isEmpty() || initialLoader.getManifest().getControl().hasGcCandidates()) {
@@ -81,8 +82,13 @@ final class GarbageCollector {
                     garbage,
                     List.of(Mutation.deleteRange(PoolCell.GC_EXCLUSION.getRange())));
             // Whatever becomes reachable from here on is excluded.
-            markMembers(this::mayHaveChanged, Long.MAX_VALUE);
+            RoaringBitmap secondHistory = markMembers(this::mayHaveChanged, Long.MAX_VALUE);
             markNewObjects(initialObjects, isRequested);
+            // History that expired between the marks stays in this GC, and has no bucket left whose timer would start
+            // another.
+            if (!marked.contains(RoaringBitmap.andNot(firstHistory, secondHistory))) {
+                requestNextCollection(initialLoader.refresh());
+            }
             garbage.andNot(marked);
             garbage.andNot(retained);
             declareDead(candidates, garbage);
@@ -96,14 +102,17 @@ final class GarbageCollector {
         return garbage.getCardinality();
     }
 
-    /** A deletion or a loss of history moves objects from one of these scans to a later one. */
-    private void markMembers(Predicate<RepositoryState> isSelected, long markedVersion) {
+    /** Returns the retained history. A deletion or a loss of history moves objects from one of these scans to a later one. */
+    private RoaringBitmap markMembers(Predicate<RepositoryState> isSelected, long markedVersion) {
         PoolMembers members = new PoolMembers(services, initialLoader.getPoolId());
         members.readAllWithRetainedSources().filter(isSelected).forEach(member -> markMember(member, marked, walked));
         members.readDeleted().filter(isSelected).forEach(this::markDeletedMember);
         marked.or(walked.getClosure());
         retained.or(walkedDeleted.getClosure());
-        retention.markRetained(initialLoader, retained, markedVersion);
+        RoaringBitmap history = new RoaringBitmap();
+        retention.markRetained(initialLoader, history, markedVersion);
+        retained.or(history);
+        return history;
     }
 
     /** Returns false if {@code member} has had this state since before the first mark, which therefore saw it. */
@@ -149,11 +158,8 @@ final class GarbageCollector {
         RoaringBitmap quarantined = OpenQuarantines.readRoots(
                 services.runtime(), services.metadata(), loader, marked, /* needsConfirmation= */ isRequested);
         // If the pending push is rejected, these objects need another GC.
-        if (!quarantined.isEmpty()
-                && !new PoolWrite(services, loader.getSnapshot())
-                        .add(PoolCell.GARBAGE.createPut(ByteString.EMPTY))
-                        .tryCommit()) {
-            throw new PreemptedException();
+        if (!quarantined.isEmpty()) {
+            requestNextCollection(loader);
         }
         unmarked.or(quarantined);
         Graph graph = new Graph(loader);
@@ -162,6 +168,14 @@ final class GarbageCollector {
         marked.or(new TreeWalker(loader)
                 .walk(loader.filterByType(unmarked, type -> type == OBJ_TREE), Integer.MAX_VALUE));
         marked.or(quarantined);
+    }
+
+    private void requestNextCollection(ObjectLoader loader) {
+        if (!new PoolWrite(services, loader.getSnapshot())
+                .add(PoolCell.GARBAGE.createPut(ByteString.EMPTY))
+                .tryCommit()) {
+            throw new PreemptedException();
+        }
     }
 
     /** A backup's request names any live object, and is refused these. */
