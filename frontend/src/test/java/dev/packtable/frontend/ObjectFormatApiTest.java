@@ -4,6 +4,7 @@ import static dev.packtable.frontend.TestFrontend.FORMAT;
 import static dev.packtable.frontend.TestFrontend.encodeLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,20 @@ final class ObjectFormatApiTest extends FrontendTestBase {
     }
 
     @Test
+    void capabilitiesDoNotRevealTheNextRepositoryOfAName() throws Exception {
+        String formerToken = TestFrontend.createToken(Permission.READ, "acme/app");
+        assertThat(readCapabilities(formerToken)).contains("object-format=" + FORMAT.getName());
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.caches.clear();
+        String capabilitiesOfMissing = readCapabilities(formerToken);
+
+        createRepository("'name':'acme/app','object_format':'sha256'");
+
+        assertThat(readCapabilities(TestFrontend.ADMIN_TOKEN)).contains("object-format=sha256");
+        assertThat(readCapabilities(formerToken)).isEqualTo(capabilitiesOfMissing);
+    }
+
+    @Test
     void apiRefusesIdsOfTheOtherFormat() throws Exception {
         String update = "{'updates':[{'name':'refs/heads/new','old_id':'%s','new_id':'%s'}]}";
         String commit = "{'ref':'refs/heads/new','old_id':'" + OTHER_ZERO_ID
@@ -105,6 +120,12 @@ final class ObjectFormatApiTest extends FrontendTestBase {
                 .getJson()
                 .required("object_format")
                 .asText();
+    }
+
+    private String readCapabilities(String token) throws Exception {
+        return frontend.sendGet(token, "/acme/app.git/info/refs?service=git-upload-pack", "Git-Protocol", "version=2")
+                .assertStatus(200)
+                .getText();
     }
 
     private String postRefused(String resource, String body) throws Exception {

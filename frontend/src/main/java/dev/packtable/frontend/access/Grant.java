@@ -143,7 +143,8 @@ public record Grant(
         }
     }
 
-    private boolean isBound(RepositoryName name) {
+    /** Returns whether the grant may refuse a repository called {@code name}, because another one has had that name. */
+    public boolean isBound(RepositoryName name) {
         return nameBinding != null
                 && scopes.stream().anyMatch(scope -> scope.matchesExactName(name) && !scope.matchesWildcard(name));
     }

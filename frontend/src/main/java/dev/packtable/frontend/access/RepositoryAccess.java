@@ -39,7 +39,7 @@ public final class RepositoryAccess {
         throw grant.explainNotFound(name);
     }
 
-    /** As {@link RepositoryStore#getLikelyObjectFormat}. The caller must have a grant for {@code name}. */
+    /** As {@link RepositoryStore#getLikelyObjectFormat}. It checks no grant, and any format but SHA-1 reveals a repository. */
     public ObjectFormat getLikelyObjectFormat(RepositoryName name) {
         return store.getLikelyObjectFormat(name);
     }

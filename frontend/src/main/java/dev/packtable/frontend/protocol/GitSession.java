@@ -117,17 +117,20 @@ public final class GitSession implements AutoCloseable {
         return protocol.getAccess().openListable(grant, call.repositoryName());
     }
 
-    /** Only the decision to ask for credentials, or a rate limit, needs a read. The command that follows reports a missing repository. */
+    /** Returns SHA-1 for a missing repository, which the command that follows reports. An unreadable one must look the same. */
     private ObjectFormat readObjectFormat() {
         if (!grant.allows(Permission.READ, call.repositoryName())) {
             return openRepository(Workload.SMALL).getObjectFormat();
         }
         try {
-            return permit.mayHaveRepositoryLimit()
-                    ? openRepository(Workload.SMALL).getObjectFormat()
-                    : protocol.getAccess().getLikelyObjectFormat(call.repositoryName());
+            if (!permit.mayHaveRepositoryLimit()) {
+                ObjectFormat hint = protocol.getAccess().getLikelyObjectFormat(call.repositoryName());
+                if (hint == ObjectFormat.SHA_1 || !grant.isBound(call.repositoryName())) {
+                    return hint;
+                }
+            }
+            return openRepository(Workload.SMALL).getObjectFormat();
         } catch (RepositoryNotFoundException _) {
-            // A rate limit of another repository must not change this answer.
             return ObjectFormat.SHA_1;
         }
     }
