@@ -94,10 +94,29 @@ final class FormatHints {
         }
     }
 
-    /** Returns when no instance uses a hint from before the call. A SHA-256 pool must have been announced. */
-    void invalidateHints() {
-        writeEpoch(ANNOUNCED);
-        Tasks.sleep(runtime, getEpochLifetime());
+    /**
+     * Returns when no instance has a hint from before the release of {@code name} with {@code releaseVersion}. A SHA-256 pool must
+     * have been announced. A retry does not wait again, since a concurrent request would fence its reservation during each wait.
+     */
+    void invalidateHints(RepositoryName name, long releaseVersion) {
+        InvalidationKey key = new InvalidationKey(name, releaseVersion);
+        if (!cache.contains(key)) {
+            writeEpoch(ANNOUNCED);
+            Tasks.sleep(runtime, getEpochLifetime());
+            cache.put(key, true);
+        }
+    }
+
+    /** Removes a hint that differs from the {@code format} just read. A wrong clock can expire the release that would have ended it. */
+    void checkHint(RepositoryName name, long deletionFence, ObjectFormat format) {
+        Epoch epoch = lastEpoch;
+        if (epoch != null && epoch.version() != 0) {
+            HintKey key = new HintKey(name, epoch.version(), deletionFence);
+            Hint hint = cache.getIfPresent(key);
+            if (hint != null && hint.format() != format) {
+                cache.remove(key);
+            }
+        }
     }
 
     /** Returns null if the cell's tablet is slow or unavailable, which must not delay other repositories. */
@@ -147,6 +166,13 @@ final class FormatHints {
 
     private Duration getEpochLifetime() {
         return Duration.ofMillis(runtime.getThreshold(Threshold.FORMAT_EPOCH_MILLIS));
+    }
+
+    private record InvalidationKey(RepositoryName name, long releaseVersion) implements SharedCache.Key<Boolean> {
+        @Override
+        public int getSizeBytes(Boolean value) {
+            return 100 + name.value().length();
+        }
     }
 
     private record HintKey(RepositoryName name, long epochVersion, long deletionFence)

@@ -96,7 +96,8 @@ final class NameHistory {
         if (isRecorded(name) && metadata.isEnabled(ClusterVersion.V4)) {
             HistoryRead read = readHistory(name);
             if (read.getAssignment().hasOtherFormat(format)) {
-                formatHints.invalidateHints();
+                formatHints.invalidateHints(
+                        name, read.assignmentCell().orElseThrow().version());
             }
             result.setNameStartMicros(Math.max(0, computeStart(read, repositoryId, nameEpochMillis)));
         }

@@ -81,7 +81,7 @@ final class NameRegistry {
 
     /** Like {@link #getState}. If it reads the reservation, it reads the ref layers that this names beside the repository. */
     RepositoryState getStateForListing(RepositoryName name) {
-        return findCachedState(name).orElseGet(() -> {
+        RepositoryState state = findCachedState(name).orElseGet(() -> {
             ResolvedName resolved = tryResolveName(
                             name,
                             reservation -> LayerHints.startLoading(
@@ -92,6 +92,8 @@ final class NameRegistry {
                     .ifPresent(layers -> runtime.startIoTask(() -> storeLikelyLayers(resolved.reservation(), layers)));
             return resolved.state();
         });
+        formatHints.checkHint(name, chunks.getDeletionFence(), state.getLoader().getObjectFormat());
+        return state;
     }
 
     /** As {@link dev.packtable.store.RepositoryStore#getLikelyObjectFormat}. A list of the refs usually follows. */

@@ -122,6 +122,24 @@ class FormatHintsTest {
     }
 
     @Test
+    void listingRemovesAWrongHint() {
+        createRepository(NAME, SHA_256);
+        assertThat(reader.getLikelyObjectFormat(NAME)).isEqualTo(SHA_256);
+        writer.delete(NAME);
+        // A front end whose clock is a month ahead expires the release at once.
+        var _ = metadata.write(
+                NameHistoryCells.getPartition(NAME),
+                List.of(),
+                List.of(Mutation.deleteKey(NameHistoryCells.getAssignmentKey(NAME))));
+        createRepository(NAME, SHA_1);
+        assertThat(reader.getLikelyObjectFormat(NAME)).isEqualTo(SHA_256);
+
+        reader.open(NAME, /* listsRefs= */ true);
+
+        assertThat(reader.getLikelyObjectFormat(NAME)).isEqualTo(SHA_1);
+    }
+
+    @Test
     void repositoryIsReadWhileTheEpochIsUnavailable() {
         assertThat(reader.getLikelyObjectFormat(NAME)).isEqualTo(SHA_1);
         createRepository(NAME, SHA_256);

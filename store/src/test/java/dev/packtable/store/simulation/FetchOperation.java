@@ -83,6 +83,9 @@ final class FetchOperation extends Operation {
         checkInvariant(foreign.isEmpty(), "P6: %s served the foreign objects %s", state, foreign);
         checkSelection(state, request, response.getShallowUpdate(), pack);
         recordOutcome(Coverage.Outcome.FETCH_SERVED);
+        if (snapshot.repository().getObjectFormat() == ObjectFormat.SHA_256) {
+            recordOutcome(Coverage.Outcome.SHA_256_FETCH_SERVED);
+        }
     }
 
     private void selectArguments(ObjectSet reachable) {

@@ -3,6 +3,7 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.simulation.Violation.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -52,6 +53,7 @@ final class Model {
     private final List<Map<RepositoryName, ModelRepository>> states = new ArrayList<>(List.of(Map.of()));
     private final Map<RepositoryName, Set<ByteString>> partitionsByName = new HashMap<>();
     private final Map<RepositoryName, RepositoryVersion> versionsByName = new HashMap<>();
+    private final Map<String, ObjectFormat> formatsById = new HashMap<>();
     private final Set<String> usedIds = new HashSet<>();
     private ObjectSet pushedObjects = ObjectSet.EMPTY;
     private Set<ByteString> readPartitions = new HashSet<>();
@@ -98,6 +100,10 @@ final class Model {
     MemberId getMemberId(ModelRepository repository) {
         return new MemberId(
                 repository.pool(), versionsByName.get(repository.getName()).repositoryId());
+    }
+
+    ObjectFormat getFormat(ModelRepository repository) {
+        return formatsById.get(repository.id());
     }
 
     List<NameUse> listNameUses(RepositoryName name) {
@@ -182,6 +188,12 @@ final class Model {
         } catch (RepositoryNotFoundException _) {
             return Optional.empty();
         }
+        ObjectFormat format = repository.getObjectFormat();
+        checkInvariant(
+                format == formatsById.computeIfAbsent(repository.getId(), _ -> format),
+                "%s changed its object format to %s",
+                name,
+                format);
         ModelRepository current = new ModelRepository(
                 repository.getId(),
                 new PoolId(repository.getVersion().poolId()),
