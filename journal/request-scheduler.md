@@ -85,6 +85,6 @@ on an idle machine, a request cost 2.29 ms with it and 2.31 without, and the run
 ## Next steps
 
 - Measure the start on the event loop, and accepting on it, on such machines.
-- Measure fairness beside pushes on an idle machine. Handshakes and uploads share one event loop, which has no priorities.
+- Fairness on an idle machine has [its own entry](tenant-isolation.md).
 - The memory of large packs is not shared by subject. With large repositories, a heavy subject's clones can hold all of it.
 - Anonymous clients are one subject, and git's first request is anonymous. A flood of them delays other users' 401.

@@ -89,5 +89,5 @@ I expected Go to be far cheaper per byte. SHA-1 is now 60% of an agent's time, a
 ## Next steps
 
 1. Run the fleet again. Only it has slow storage reads and machines of unequal speed.
-2. If polls miss their limit there, yield in the streams only while a small request is running.
+2. Check the polls there, now that [streams yield to small requests](tenant-isolation.md#streams).
 3. Re-encoding a shallow pack still holds its permit while it reads from storage, and so does the first window of a large blob in a thin pack.

@@ -18,3 +18,67 @@ One front end on 2 cores of a busy machine served 3 or 4 concurrent clones of 48
 
 Without the bound, other processes on a saturated machine would get a whole time slice for each 100 µs of a stream. A lower kernel priority (`nice`, `SCHED_IDLE`) has the same
 fault and no bound, so it was not built.
+
+## A subject that floods the front end
+
+The light subject polls another pool 100 times a second, each on a new TLS connection. The heavy one uses 256 forks of a repository with 200,000 objects, and alone completes about 60 blames, 30 clones
+or 500 pushes a second. Four clusters ran at once on an idle machine with 32 AMD EPYC cores. Each had a front end on 2 cores, and 3 storage nodes on 2 others. Cells are the polls'
+p50 / p90 / p99 in ms, from one run of 8 to 20 s. The clients have different addresses unless a row says otherwise.
+
+| Beside | Before (43d2d97b) | Yields, and the connection queue | Also pacing: kept | Also sleeps in compactions, and `MaxTenuringThreshold=1` |
+| --- | --- | --- | --- | --- |
+| Nothing | 2.6 / 3.8 / 8.6 | 2.6 / 3.7 / 16 | 2.6 / 3.7 / 8.4 | 2.5 / 3.5 / 7.1 |
+| 400 blames a second | 3.0 / 7.6 / 47 | 3.0 / 9.1 / 42 | 3.1 / 8.0 / 44 | 2.8 / 5.5 / 24 |
+| 200 clones a second | 3.3 / 6.6 / 19 | 3.1 / 5.6 / 17 | 3.2 / 5.9 / 15 | 2.9 / 5.0 / 10 |
+| 256 writers, in a closed loop | 6.7 / 29 / 111 | 6.5 / 23 / 59 | 4.7 / 13 / 49 | 3.3 / 6.8 / 26 |
+| The same, from the polls' address | 8.9 / 60 / 199 | 8.7 / 53 / 137 | 3.6 / 7.0 / 19 | 3.3 / 6.4 / 39 |
+| Those writers' pushes a second | 452; 439 | 589; 441 | 162; 155 | 146; 129 |
+| 7,000 pushes a second | 242 / 1,582 / 2,444 | 13 / 170 / 384 | 4.1 / 7.2 / 14 | 5.2 / 15 / 43 |
+| The same, from the polls' address | 57% fail; 355 | 52%; 356 | 48%; 355 | 50%; 356 |
+
+The blames and clones were only 7 times the capacity. In the open loop, the heavy subject completed at most 29 pushes a second with any variant: a push needs two connections, and most are closed.
+
+**Pushes.** In a profile beside 256 writers, requests took 23% of the front end's CPU time, a major compaction 36%, the event loop 16% and the compiler 14%. Only the first has priorities. Three changes followed:
+
+- Computations without a CPU permit yield while one subject crowds out another.
+- The last resort closed connections by the queue of all addresses, and a flood started four handshakes between any two messages of another client. Both are now per address.
+- The dominant subject's pushes are paced to an eighth of the cores, in the CPU time of their own threads. That costs it two thirds of its rate, so it applies only for 10 s after another subject's request has
+  succeeded. git's anonymous first request gets 401, and does not count. A controller on the process's whole CPU time was not built: a subject's clones would have stopped its own pushes.
+
+**On 2 cores, the goal of twice the idle p99 is met beside clones and an open loop of pushes, and missed beside blames and writers.** The likely cause is garbage collection. Pauses of 12 to 16 ms on average took 2% to 3% of the time beside
+blames and compactions, and so exceed the slowest 1%. With pacing, where they took under 1%, the p99 was 10 to 19 ms, with one exception of 39. ZGC, in one run on a busy machine, had no pauses but took a quarter of a core, and the same p99: 56 ms against 53.
+
+**Four cores** missed it everywhere, in one run on a busy machine where the two clients shared a core. The p99 was 5.5 ms when idle, 20 beside 1,000 blames a second, 19 beside 400 clones a second,
+37 beside 512 writers, and 203 beside 7,000 pushes a second, of which the client dropped half. The writers completed 349 pushes a second, against 1,481 for 256 of them alone.
+
+**Stopping it.** Chromium showed a subject that flooded one front end on another's status page 7 s after the flood began. After one call to that other front end, its requests got 429 within 2 s.
+
+**One address.** No subject is known before a handshake, and 7,000 a second exceed the event loop. So a flood from the others' address, as behind a TCP load balancer, still closes their connections.
+
+## Overload
+
+The hosting mix on one front end with 2 cores, on a busy machine. 4 units a second kept a p99 of about 100 ms (32 to 129). At 12 for a minute, small requests were served within 569 ms at p99 and refused within 485 ms.
+3% of the refusals were closed connections. Goodput was 1.7 times the sustained rate, and the p99 was 40 ms in the first 5 s afterwards. At 15 units, the p99 of each 10 s was 0.7 to 3.4 s.
+
+## Rate limits with forwarding
+
+Four front ends of a zone, a limit of 10 requests a second, and 40 commands a second for 25 s. Each cell has the admitted requests a second, and the commands that got 429 after their first request, of 75 to 140.
+
+| A peer's 429 is | Fetches | Small pushes | Pushes of 300 kB | Small pushes, with the limit on the repository |
+| --- | --- | --- | --- | --- |
+| Relayed | 10.2; 19 | 8.5; 0 | 10.4; 5 | 8.6; 0 |
+| Left to the sender | 10.4; 0 | 10.3; 13 | 10.0; 0 | 10.3; 19 |
+| That, and a forwarded request never overdraws: kept | 10.0; 0 | 9.9; 0 | 10.0; 0 | 10.0; 0 |
+
+A front end that gets only the later requests of commands has too small a part of the limit for them. In the second row, forwarded pushes used up the overdraft of those that came directly.
+A request that the peer refused was also counted and logged by both. One that the sender repeats after a timeout still is: 0 to 4 of 1,900.
+
+With 25 pushes and 25 fetches a second through five other front ends, pausing the preferred one for 5 s, overloading it and draining it failed nothing. Killing it failed one push with 504, as documented.
+
+## Next steps
+
+1. Shorten the young collections. `-XX:MaxTenuringThreshold=1` cut their time beside blames from 409 to 304 ms in one run. Its cost under overload, where requests outlive a collection, was not measured.
+2. Allocate less in blames and in the delta search.
+3. Let a compaction sleep while a subject is crowded out. That halved the p90 together with the first step, but would delay every pool's maintenance for as long as one subject dominates.
+4. Read the client's address from the PROXY protocol, so that addresses take turns behind a TCP load balancer.
+5. A light subject's own pushes and clones beside a flood were not measured, nor were API commits as the flood. SSH pushes are paced by the same code, untested.

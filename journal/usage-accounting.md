@@ -30,6 +30,9 @@ stopped every request, so lines are queued and written in batches. At ten reques
 
 A poll is the cheapest request, so the share in the hosting mix is lower.
 
+On the fleet's virtual machines, reading the thread CPU clock after each run of a virtual thread took 0.8%, 1.3% and 5.9% in three profiles, mostly under the kernel's run-queue lock. A run of up to 500 µs is now
+charged its elapsed time, with one reading per 33 of them. With that, accounting and the access log were 1.3% of a front end's samples in the hosting mix. The gain on those machines was not measured.
+
 ## Limits
 
 | Option | Decision |
