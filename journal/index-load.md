@@ -68,3 +68,19 @@ and nothing moved a tablet for its load.
 
 With 9 storage nodes of 4 cores and [12,100 pushes a second](push-overload.md#on-128-cores), every node read between 1.7 and 5.0 million rows in 2 minutes. The rate without this change was not measured there.
 Tablets never merge, so a pool that was hot once keeps its extra requests per push.
+
+## Moves that never ended
+
+Moves first followed the rate of the last 10 s. A chaos seed then timed out while waiting for them to end, and its logs had three tablets that moved twice in about two minutes.
+A fluctuating rate reorders the nodes all the time. And a tablet that cools is moved back for its bytes, and away again with its next burst.
+
+Each replica now also reports a peak rate, which decays with a time constant of 20 minutes. Moves follow that, and splits the current rate.
+In the simulation, 8 tablets got a new random rate every 10 s, between 0 and three times the threshold:
+
+| Moves, with 4, 6 and 12 nodes | First 2 minutes | Next 5 minutes |
+| --- | --- | --- |
+| By the current rate | 16, 58, 60 | 42, 110, 140 |
+| By the peak rate | 4, 10, 14 | 0, 0, 0 |
+
+The cost is that a tablet counts as hot for up to an hour after its load has ended, and is not moved for its bytes meanwhile.
+A minimum time between the moves of a replica was not built: it slows the moves, but does not end them.

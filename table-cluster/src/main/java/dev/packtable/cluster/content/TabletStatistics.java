@@ -20,8 +20,25 @@ public final class TabletStatistics {
     /** The rate is a moving average over about this long, so that one bulk read does not make a tablet hot. */
     private static final Duration RATE_WINDOW = Duration.ofSeconds(10);
 
+    /** The peak rate falls by a factor of e in this time, so that tablets do not move with each burst. */
+    private static final Duration PEAK_DECAY_TIME = Duration.ofMinutes(20);
+
+    /** In keys per second. */
+    private record Rates(double current, double peak) {
+        static final Rates ZERO = new Rates(0, 0);
+
+        Rates addKeys(long keyCount, Duration period) {
+            double rate = current + (keyCount - current * period.toSeconds()) / RATE_WINDOW.toSeconds();
+            return new Rates(rate, Math.max(rate, peak - peak * period.toSeconds() / PEAK_DECAY_TIME.toSeconds()));
+        }
+
+        Rates halve() {
+            return new Rates(current / 2, peak / 2);
+        }
+    }
+
     private record Measurement(
-            ByteString endKey, long storedBytes, ByteString splitKey, long keysPerSecond, ByteString loadSplitKey) {}
+            ByteString endKey, long storedBytes, ByteString splitKey, Rates rates, ByteString loadSplitKey) {}
 
     private final ContentReplicas replicas;
     private final long minSplitBytes;
@@ -57,31 +74,30 @@ public final class TabletStatistics {
     }
 
     private Measurement measure(Tablet tablet, Duration period) {
-        long lastRate = getLastRate(tablet);
         LoadSampler sampler = getSampler(tablet.getId());
         ByteString loadSplitKey = sampler.findSplitKey();
-        long excessKeyCount = sampler.takeKeyCount() - lastRate * period.toSeconds();
-        long rate = lastRate + Math.floorDiv(excessKeyCount, RATE_WINDOW.toSeconds());
+        Rates rates = getLastRates(tablet).addKeys(sampler.takeKeyCount(), period);
         CellStore cells = replicas.getCells();
         long storedBytes = cells.estimateBytes(
                 tablet.getStartKey().toByteArray(), tablet.getEndKey().toByteArray());
         Measurement last = findMeasurement(tablet);
         // Finding a split key takes a hundred size estimates, so it is kept until the size has changed by a tenth.
         if (last != null && Math.abs(storedBytes - last.storedBytes()) <= last.storedBytes() / 10) {
-            return new Measurement(last.endKey(), last.storedBytes(), last.splitKey(), rate, loadSplitKey);
+            return new Measurement(last.endKey(), last.storedBytes(), last.splitKey(), rates, loadSplitKey);
         }
         ByteString splitKey =
                 storedBytes < minSplitBytes ? ByteString.EMPTY : SplitKeys.findMiddle(cells, tablet, storedBytes);
-        return new Measurement(tablet.getEndKey(), storedBytes, splitKey, rate, loadSplitKey);
+        return new Measurement(tablet.getEndKey(), storedBytes, splitKey, rates, loadSplitKey);
     }
 
-    /** Each half of a split tablet starts with half its rate. */
-    private long getLastRate(Tablet tablet) {
+    /** Each half of a split tablet starts with half its rates. */
+    private Rates getLastRates(Tablet tablet) {
         Map.Entry<ByteString, Measurement> covering = measurementsByStartKey.floorEntry(tablet.getStartKey());
         if (covering == null || KeyRange.KEY_ORDER.compare(covering.getValue().endKey(), tablet.getEndKey()) < 0) {
-            return 0;
+            return Rates.ZERO;
         }
-        return covering.getValue().keysPerSecond() / (findMeasurement(tablet) == null ? 2 : 1);
+        Rates rates = covering.getValue().rates();
+        return findMeasurement(tablet) == null ? rates.halve() : rates;
     }
 
     /** Returns null if the tablet has not been measured since its last split. */
@@ -96,10 +112,11 @@ public final class TabletStatistics {
             report.setStoredBytes(measurement.storedBytes())
                     .setSplitKey(measurement.splitKey())
                     .setLoadSplitKey(
-                            measurement.keysPerSecond() > splitKeysPerSecond
+                            measurement.rates().current() > splitKeysPerSecond
                                     ? measurement.loadSplitKey()
                                     : ByteString.EMPTY)
-                    .setKeysPerSecond(measurement.keysPerSecond());
+                    .setKeysPerSecond((long) measurement.rates().current())
+                    .setPeakKeysPerSecond((long) measurement.rates().peak());
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -237,12 +238,17 @@ public final class ClusterReports {
         return estimates.length == 0 ? 0 : estimates[estimates.length / 2];
     }
 
-    /** Returns the highest rate among the replicas, since a new one has measured little. */
     long getKeysPerSecond(Tablet tablet) {
-        return streamReplicaReports(tablet)
-                .mapToLong(ReplicaReport::getKeysPerSecond)
-                .max()
-                .orElse(0);
+        return getHighestRate(tablet, ReplicaReport::getKeysPerSecond);
+    }
+
+    long getPeakKeysPerSecond(Tablet tablet) {
+        return getHighestRate(tablet, ReplicaReport::getPeakKeysPerSecond);
+    }
+
+    /** Returns the highest rate among the replicas, since a new one has measured little. */
+    private long getHighestRate(Tablet tablet, ToLongFunction<ReplicaReport> rateReader) {
+        return streamReplicaReports(tablet).mapToLong(rateReader).max().orElse(0);
     }
 
     public Optional<String> findLeaderId(Tablet tablet) {

@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The content tablets that serve many keys, and the rate that they give each node in a plan. See journal/index-load.md. */
+/**
+ * The content tablets that serve many keys, and the rate that they give each node in a plan. Splits follow the current rates. Moves follow
+ * the peak rates, which fluctuate far less. See journal/index-load.md.
+ */
 public final class HotTablets {
     /** About half of what a node with 2 cores can read and write. */
     private static final long MAX_SPLIT_KEYS_PER_SECOND = 30_000;
@@ -19,18 +22,20 @@ public final class HotTablets {
     private final long splitRate;
     private final List<Tablet> tablets;
     private final Map<String, Long> nodeRates = new HashMap<>();
-    private final int maxCount;
-    private int splitCount;
+    private long remainingSplitCount;
 
     HotTablets(TabletMap map, ClusterReports reports, long tabletSplitBytes) {
         this.reports = reports;
         splitRate = getSplitKeysPerSecond(tabletSplitBytes);
         tablets = map.getTablets().stream().filter(this::isHot).toList();
         for (Tablet tablet : tablets) {
-            tablet.getTargetReplicas().forEach(nodeId -> addRate(nodeId, reports.getKeysPerSecond(tablet)));
+            tablet.getTargetReplicas().forEach(nodeId -> addRate(nodeId, reports.getPeakKeysPerSecond(tablet)));
         }
         int replicaSetCount = map.getNodes().size() / TabletMap.REPLICATION_FACTOR;
-        maxCount = replicaSetCount < 2 ? 0 : 2 * replicaSetCount;
+        remainingSplitCount = (replicaSetCount < 2 ? 0 : 2L * replicaSetCount)
+                - tablets.stream()
+                        .filter(tablet -> reports.getKeysPerSecond(tablet) > splitRate / HOT_RATE_DIVISOR)
+                        .count();
     }
 
     /** Returns the rate of one replica above which its tablet splits. */
@@ -44,16 +49,16 @@ public final class HotTablets {
     }
 
     boolean isHot(Tablet tablet) {
-        return tablet.isContent() && reports.getKeysPerSecond(tablet) > splitRate / HOT_RATE_DIVISOR;
+        return tablet.isContent() && reports.getPeakKeysPerSecond(tablet) > splitRate / HOT_RATE_DIVISOR;
     }
 
     /** Once every node has two hot tablets, more would only divide the same load into more requests. */
     boolean needsSplit(Tablet tablet) {
-        return reports.getKeysPerSecond(tablet) > splitRate && tablets.size() + splitCount < maxCount;
+        return reports.getKeysPerSecond(tablet) > splitRate && remainingSplitCount > 0;
     }
 
     void recordSplit() {
-        splitCount++;
+        remainingSplitCount--;
     }
 
     long getNodeRate(String nodeId) {
@@ -64,12 +69,12 @@ public final class HotTablets {
     boolean reducesImbalance(Tablet tablet, String sourceId, String destinationId) {
         long sourceRate = getNodeRate(sourceId);
         return sourceRate - getNodeRate(destinationId)
-                > Math.max(reports.getKeysPerSecond(tablet) * 3 / 2, sourceRate / 5);
+                > Math.max(reports.getPeakKeysPerSecond(tablet) * 3 / 2, sourceRate / 5);
     }
 
     void recordMove(Tablet tablet, String sourceId, String destinationId) {
-        addRate(sourceId, -reports.getKeysPerSecond(tablet));
-        addRate(destinationId, reports.getKeysPerSecond(tablet));
+        addRate(sourceId, -reports.getPeakKeysPerSecond(tablet));
+        addRate(destinationId, reports.getPeakKeysPerSecond(tablet));
     }
 
     private void addRate(String nodeId, long keysPerSecond) {

@@ -15,9 +15,12 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import io.microraft.MembershipChangeMode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,17 +83,87 @@ class PlacementScenarioTest {
 
         TabletMap map = cluster.runUntilConverged(3);
         assertZonesDistinct(map);
-        assertThat(
-                        cells.stream()
-                                .flatMap(cell -> map
-                                        .getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cell)))
-                                        .getReplicas()
-                                        .stream())
-                                .distinct())
-                .hasSizeBetween(minHostCount, maxHostCount);
+        assertThat(listHostIds(map, cells)).hasSizeBetween(minHostCount, maxHostCount);
         assertThat(map.getTablets().size() - initialTabletCount)
                 .as("splits, which no merge undoes")
                 .isLessThanOrEqualTo(maxHostCount == 3 ? 0 : nodeCount);
+    }
+
+    @Test
+    void hotRowsSpreadBesideTabletsThatWereHotRecently() {
+        SimulatedCluster cluster = new SimulatedCluster(4, 9);
+        cluster.restartWithSplitBytes(4 << 20);
+        cluster.runUntilConverged(3);
+
+        for (String pool : List.of("1 pool", "2 pool", "3 pool")) {
+            List<Cell> cells = TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8(pool), 400, 1);
+            for (int second = 0; second < 40; second++) {
+                sendRowRead(cluster, cells);
+                sendRowRead(cluster, cells);
+                cluster.simulation.runFor(Duration.ofSeconds(1));
+            }
+            assertThat(listHostIds(cluster.runUntilConverged(3), cells))
+                    .as(pool)
+                    .hasSize(9);
+            cluster.simulation.runFor(Duration.ofSeconds(30));
+        }
+    }
+
+    private static List<String> listHostIds(TabletMap map, List<Cell> cells) {
+        return cells.stream()
+                .flatMap(cell ->
+                        map.getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cell))).getReplicas().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Each tablet's rate is drawn again every 10 s, and is a hot one about half of the time. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 12})
+    void movesEndUnderFluctuatingLoad(int nodeCount) {
+        SimulatedCluster cluster = new SimulatedCluster(4, nodeCount, 8);
+        cluster.restartWithSplitBytes(4 << 20);
+        TabletMap initialMap = cluster.runUntilConverged(3);
+        List<Cell> rows = TestCells.createCells(cluster.simulation.random, 200, 1).stream()
+                .collect(Collectors.toMap(
+                        cell -> initialMap
+                                .getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cell)))
+                                .getId(),
+                        cell -> cell,
+                        (first, _) -> first,
+                        TreeMap::new))
+                .values()
+                .stream()
+                .toList();
+        assertThat(rows).hasSize(8);
+
+        assertThat(countMovesUnderFluctuatingLoad(cluster, rows, Duration.ofMinutes(2)))
+                .isPositive();
+        assertThat(countMovesUnderFluctuatingLoad(cluster, rows, Duration.ofMinutes(3)))
+                .isZero();
+    }
+
+    private static long countMovesUnderFluctuatingLoad(SimulatedCluster cluster, List<Cell> rows, Duration duration) {
+        long moveCount = 0;
+        int[] rates = {};
+        TabletMap map = cluster.client.collectNodeReports().map();
+        for (int second = 0; second < duration.toSeconds(); second++) {
+            if (second % 10 == 0) {
+                rates = cluster.simulation.random.ints(rows.size(), 0, 100).toArray();
+            }
+            for (int index = 0; index < rows.size(); index++) {
+                sendRowRead(cluster, Collections.nCopies(rates[index], rows.get(index)));
+            }
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            TabletMap previous = map;
+            map = cluster.client.collectNodeReports().map();
+            moveCount += map.getTablets().stream()
+                    .filter(tablet -> tablet.isContent()
+                            && !tablet.getReplicas()
+                                    .equals(previous.getTablet(tablet.getId()).getReplicas()))
+                    .count();
+        }
+        return moveCount;
     }
 
     private static void sendRowRead(SimulatedCluster cluster, List<Cell> cells) {
