@@ -60,9 +60,35 @@ SHA-256 history of 8 million objects was imported through a front end with 2 GiB
 - 100 million SHA-256 IDs, the limit of a push, do not fit one buffer.
 - With git 2.39, a push of the other format to an empty repository prints `unexpected capabilities^{}`, not the message about the algorithm.
 
+## An independent test
+
+A local cluster of 3 storage nodes and 2 front ends had both formats, with pallets/flask and jqlang/jq in each. All three defects were in `FormatHints` or its caller.
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| A token for an exact name learned that a private SHA-256 repository had taken the name. | The v2 capabilities said `sha256`, where the API said 404 and a missing repository gives `sha1`. | Such a token gets `sha256` only after a read of the repository. The table above has the cost of always reading. |
+| Concurrent creations of a name in the other format fenced each other's reservation during the wait, in every attempt. | Two took 116 s, and one ended in 503. Of four, three did. | A front end waits once for each release of a name. Two or four now end in 2.0 s, with one 201 and otherwise 409. |
+| A clock that is a month ahead expires the release of a name, and a wrong hint then failed clients for up to 10 minutes. | Found by reading. `FormatHintsTest` deletes that cell. | A listing of the refs removes its front end's wrong hint. |
+
+A wrong hint gave no wrong answer: `ls-refs` and `fetch` compare the client's format with a state that they read. The hints are still an exception to
+the rule that front ends cache nothing mutable, and no absence: they cache the epoch's cell, or its absence, for 1 s.
+
+Nothing else differed between the formats, or from git, except that archives of either format lack git's comment with the commit ID:
+
+- Full, shallow, deepened and partial clones had the objects, refs and boundaries of a clone from git itself, with git 2.39 and 2.56, in v0 and v2, over HTTP and SSH.
+- `bin/compare-api` found no difference in 40 samples of each call on the converted flask.
+- Signatures, abbreviations, `export-subst`, submodules, merges, undo, detach, GC, static packs, 9,000 refs, ref logs and events were right.
+- IDs, page tokens, sources and packs of the other format changed nothing, and caused no 5xx.
+- Import, export, backup and restore kept 19 mixed repositories equal, also after two had exchanged their names.
+- `RecoveryTest` and `DifferentialTest` pass with `-Dtest.object.format=sha256`. `bin/test` runs them only for SHA-1.
+
+With a store that silently creates SHA-1 pools, 211 of the 229 front-end tests and 354 of the 362 system tests for SHA-256 fail, and so does the store simulation.
+No simulation had run the invalidation of hints. `FormatSimulationTest` does, and fails in its first seed without the wait.
+
 ## Next steps
 
-- Neither the simulation nor the chaos run has both formats in one cluster. `FormatHintsTest` and `ObjectFormatTest` do.
+- The chaos run has one format per cluster, and `FormatSimulationTest` has only empty repositories.
+- A hint could carry the start of the name's use. Tokens for an exact name would then need no read for the capabilities of a SHA-256 repository.
 - The mix is not measured for SHA-1 repositories in a cluster that also has SHA-256 ones, where a front end reads each name once in 10 minutes.
 - The warm-up of a front end has only SHA-1 requests. The first SHA-256 ones will deoptimize some code; that is not measured.
 - The benchmark's scenarios that use JGit (`duplicates`, the JGit server) work only for SHA-1.
