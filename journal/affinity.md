@@ -65,7 +65,7 @@ The pushes then spread over all front ends and stop forming batches, just when t
 | --- | --- | --- |
 | How does a sender tell a slow peer from slow storage? | By a vote among the pool's first front ends: a slow minority is replaced, and a slow majority is kept | The peer declines when its reads are slow: then all decline together. |
 | Who serves the advertisement before a push? | The pool's preferred front ends | A read of only the token's refs: it is not shared, so the leader would get one per push. |
-| Who answers a peer's 429? | It is relayed. | Repeating it locally would charge a second front end's share of the limit. |
+| Who answers a peer's 429? | The sender serves the request itself. | Relaying it [failed a fifth of the admitted fetches](tenant-isolation.md) between their requests. |
 
 [The result](push-overload.md) includes other changes.
 

@@ -39,7 +39,7 @@ and the mean batch had only 5.6 pushes. The servers refused nothing, although pu
 
 23 front ends and 9 storage nodes of 4 cores, 5 drivers, f30f78bd, `--workload writers --keep-alive`, one run. 87762dd had 24 and 8, on other machines.
 
-| Writers | 87762dd | Now | Latency | Server CPU per push, ms; limit about 0.35 | Idle: front ends, storage | Last answer: half of the front ends, 90%, the last; phase, s |
+| Writers | 87762dd | Now | Latency | Server CPU per push, ms; limit 0.33 | Idle: front ends, storage | Last answer: half of the front ends, 90%, the last; phase, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,536, with new JVMs | 5,480 | 7,910 | 156/886 | 5.2 | 47%, 47% | 40.1, 40.3, 40.3; 40 |
 | 3,072 | 7,750 | 10,400 | 234/1,640 | 4.4 | 44%, 34% | 50.2, 50.3, 50.5; 50 |
