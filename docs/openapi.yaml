@@ -620,6 +620,7 @@ paths:
                       type: object
                       properties:
                         pool_id: {type: string}
+                        member: {type: string, description: The repository's key in that pool.}
                         repository_id: {type: string}
                         moved: {type: boolean, description: Whether the change is a detach.}
                   next_cursor: {type: string}

@@ -8,6 +8,6 @@ import java.util.List;
  * @param hasMore false only if every change from before the read precedes {@code nextCursor}, whatever the faults
  */
 public record PoolChangePage(List<Change> changes, String nextCursor, boolean hasMore) {
-    /** A detach is two changes with {@code isMove}: one of the pool that the repository has left, and one of its new pool. */
-    public record Change(long poolId, String repositoryId, boolean isMove) {}
+    /** A detach is two changes with {@code isMove}: one of the pool that the repository has left, and one of its new pool. {@code memberKey} is for {@link PoolReader#findMember}. */
+    public record Change(long poolId, long memberKey, String repositoryId, boolean isMove) {}
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,59 @@ class IncrementalBackupTest extends BackupTestBase {
         assertThat(hasListed).isFalse();
         assertThat(output).contains("c/tool: copied").doesNotContain("a/app");
         assertRestores(output.lines().toList().getLast(), readState(cluster));
+    }
+
+    @Test
+    void readsOnlyTheChangedMembersOfALargePool() throws Exception {
+        createLargePool();
+        forcePush("b/app", createCommit(createBlob("changed"), sharedCommit));
+        cluster.deleteRepository("task/1");
+        cluster.updateRepository("task/2", Map.of("name", "task/1", "public", true));
+        cluster.getFrontend().runMaintenance(new RepositoryName("task/3"), MaintenanceTask.DETACH);
+        cluster.getApi().createRepository(new RepositoryName("task/new"), FORK);
+        // The restored repository has its former ID, and another key in the same pool.
+        cluster.deleteRepository("task/4");
+        cluster.run("backup", "restore", outputDirectory, "task/4");
+
+        String output = cluster.run("backup", "create", outputDirectory);
+
+        assertThat(output).contains("copied 4 of 65 repositories").doesNotContain("a/app");
+        assertRestores(output.lines().toList().getLast(), readState(cluster));
+    }
+
+    @Test
+    void listsALargePoolIfACopiedRepositoryHasTakenTheNameOfAnUnchangedMember() throws Exception {
+        createLargePool();
+        forcePush("b/app", createCommit(createBlob("changed"), sharedCommit));
+        cluster.runBefore("openPool", () -> {
+            cluster.updateRepository("task/1", Map.of("name", "task/renamed"));
+            cluster.updateRepository("b/app", Map.of("name", "task/1"));
+        });
+
+        String output = cluster.run("backup", "create", outputDirectory);
+
+        assertThat(output).contains("copied 1 of 66 repositories", "a/app: copied 66 repositories");
+        assertRestores(output.lines().toList().getLast(), readState(cluster));
+    }
+
+    @Test
+    void copiesALargePoolAgainIfAPackIsMissing() throws Exception {
+        createLargePool();
+        for (Path pack : listFiles(".pack")) {
+            Files.delete(pack);
+        }
+        forcePush("b/app", createCommit(createBlob("changed"), sharedCommit));
+
+        String id = createSnapshot();
+
+        assertThat(executeBackup("verify", "--snapshot", id).expectSuccess()).contains(id + ": intact");
+    }
+
+    private void createLargePool() throws Exception {
+        for (int index = 0; index < 64; index++) {
+            cluster.getApi().createRepository(new RepositoryName("task/" + index), new RepositoryName("a/app"));
+        }
+        createSnapshot();
     }
 
     @Test

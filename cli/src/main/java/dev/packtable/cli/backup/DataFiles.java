@@ -13,6 +13,8 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -57,17 +59,27 @@ record DataFiles(Path root, Path temporaryDirectory) {
 
     /** Stores {@code text} compressed. Each {@code char} is one byte. */
     DataFile writeText(String text) throws IOException, InterruptedException {
+        return writeText(writer -> writer.write(text));
+    }
+
+    DataFile writeText(Jobs.Action<Writer> source) throws IOException, InterruptedException {
         return writeFile("gz", output -> {
-            try (OutputStream compressed = new GZIPOutputStream(output)) {
-                compressed.write(text.getBytes(ISO_8859_1));
+            try (Writer writer = new OutputStreamWriter(new GZIPOutputStream(output), ISO_8859_1)) {
+                source.accept(writer);
             }
         });
     }
 
     String readText(DataFile file) throws IOException {
-        try (InputStream input = new GZIPInputStream(Files.newInputStream(verifyDigest(file)))) {
+        try (InputStream input = openText(file)) {
             return new String(input.readAllBytes(), ISO_8859_1);
         }
+    }
+
+    /** Returns the decompressed bytes of {@code file}, or throws if it is damaged. */
+    InputStream openText(DataFile file) throws IOException {
+        return new GZIPInputStream(
+                Files.newInputStream(verifyDigest(file)), Math.clamp(file.sizeBytes(), 1, BUFFER_BYTES));
     }
 
     DataFile writeJson(Object value) throws IOException, InterruptedException {

@@ -5,6 +5,8 @@ import dev.packtable.cli.transfer.Jobs;
 import dev.packtable.cli.transfer.TransferBatch;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Copies only the pools that the event feed reports as changed since the previous snapshot. Its requests and its heap grow
- * only with those. Used once.
+ * only with those, or in a large pool with the changed members. Used once.
  *
  * <p>Changes during the copy belong to the next snapshot, with two exceptions that further rounds handle: a detach can leave
  * a repository in no pool or in two, and a copied repository can have taken the name of one that is not copied.
@@ -43,10 +45,10 @@ final class IncrementalCopy {
         if (changes == null) {
             return Optional.empty();
         }
-        Set<String> poolIds = changes.poolIds();
+        Set<String> poolIds = changes.repositoryIdByKeyByPoolId().keySet();
         String moveCursor = changes.nextCursor();
         for (int round = 1; round <= PoolCopier.MAX_ROUND_COUNT; round++) {
-            copyPools(poolIds);
+            copyPools(poolIds, round == 1 ? changes.repositoryIdByKeyByPoolId() : Map.of());
             PoolChanges laterChanges = PoolChanges.read(api, jobs, moveCursor).orElse(null);
             if (laterChanges == null) {
                 return Optional.empty();
@@ -54,6 +56,7 @@ final class IncrementalCopy {
             moveCursor = laterChanges.nextCursor();
             poolIds = findUnusablePools(/* checksAllFiles= */ round == 1);
             poolIds.addAll(copier.findConflictingPools());
+            poolIds.addAll(copier.findConflictingPatches());
             poolIds.addAll(laterChanges.movedPoolIds());
             if (poolIds.isEmpty()) {
                 return Optional.of(changes.nextCursor());
@@ -67,13 +70,26 @@ final class IncrementalCopy {
         return previous.poolReader().get().filter(pool -> !replacedPoolIds.contains(pool.id()));
     }
 
-    private void copyPools(Set<String> poolIds) throws IOException, InterruptedException {
+    /** Of a large pool in {@code changedMembers}, it reads only those members. */
+    private void copyPools(Set<String> poolIds, Map<String, Map<String, String>> changedMembers)
+            throws IOException, InterruptedException {
+        Map<String, Snapshot.Pool> baseByPoolId;
         try (Stream<Snapshot.Pool> pools = previous.poolReader().get()) {
-            pools.filter(pool -> poolIds.contains(pool.id())).forEach(copier::addBase);
+            baseByPoolId = pools.filter(pool -> poolIds.contains(pool.id()))
+                    .collect(Collectors.toMap(Snapshot.Pool::id, pool -> pool));
         }
+        baseByPoolId.values().forEach(copier::addBase);
         replacedPoolIds.addAll(poolIds);
         try (TransferBatch batch = new TransferBatch(poolIds.size())) {
-            jobs.forEach(poolIds, poolId -> copier.copyPool(poolId, batch, _ -> {}));
+            jobs.forEach(poolIds, poolId -> {
+                Snapshot.Pool base = baseByPoolId.get(poolId);
+                Map<String, String> members = changedMembers.get(poolId);
+                if (base != null && members != null && PoolPatch.isWorthwhile(base, members.size())) {
+                    copier.copyMembers(base, members, batch);
+                } else {
+                    copier.copyPool(poolId, batch, _ -> {});
+                }
+            });
             batch.throwIfAnyFailed(PoolCopier.FAILURE_ADVICE);
         }
     }
@@ -99,11 +115,16 @@ final class IncrementalCopy {
     private boolean isUsable(Snapshot.Pool pool, Set<String> copiedIdsAndNames, boolean checksAllFiles)
             throws IOException {
         try {
-            PoolManifest manifest = PoolManifest.read(files, pool.manifest());
-            for (DataFile file : checksAllFiles ? manifest.listFiles() : Set.<DataFile>of()) {
-                files.verifyDigest(file);
-            }
-            return manifest.listIdsAndNames().stream().noneMatch(copiedIdsAndNames::contains);
+            FileVerifier verifier = new FileVerifier(files);
+            Set<String> conflictingKeys = new HashSet<>();
+            PoolManifest header = PoolManifest.scan(files, pool.manifest(), member -> {
+                verifier.verifyAll(checksAllFiles ? member.refs().layerFiles() : List.of());
+                member.listIdAndName().stream()
+                        .filter(copiedIdsAndNames::contains)
+                        .forEach(conflictingKeys::add);
+            });
+            verifier.verifyAll(checksAllFiles ? header.listFiles() : List.of());
+            return conflictingKeys.isEmpty();
         } catch (DamagedBackupException _) {
             // The copy of the pool reports the file.
             return false;

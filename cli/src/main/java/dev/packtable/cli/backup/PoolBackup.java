@@ -30,6 +30,11 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
     /** Smaller chains of packs are never replaced for their garbage. */
     private static final long MIN_REPLACED_BYTES = 16 << 20;
 
+    @FunctionalInterface
+    interface MemberLister {
+        List<PoolClient.Member> listMembers() throws IOException, InterruptedException;
+    }
+
     List<PoolClient.Member> listMembers() throws IOException, InterruptedException {
         return jobs.runJob(pool::listMembers).stream()
                 .filter(member -> !ApiClient.getName(member.repository()).isStaging())
@@ -39,32 +44,45 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
     /** Returns the successor of {@code previous}. All its files are durable. */
     PoolManifest copyChanges(PoolManifest previous, List<PoolClient.Member> members)
             throws IOException, InterruptedException {
+        return copyMembers(previous, members, this::listMembers, /* isWholePool= */ true);
+    }
+
+    /** Like {@link #copyChanges}, for the members from {@code lister} alone. The result keeps the packs and base refs of {@code previous}. */
+    PoolManifest copySomeMembers(PoolManifest previous, MemberLister lister) throws IOException, InterruptedException {
+        return copyMembers(previous, lister.listMembers(), lister, /* isWholePool= */ false);
+    }
+
+    private PoolManifest copyMembers(
+            PoolManifest previous, List<PoolClient.Member> members, MemberLister lister, boolean isWholePool)
+            throws IOException, InterruptedException {
         for (DataFile file : previous.listFiles()) {
             files.verifyDigest(file);
         }
-        PoolManifest manifest = copyRefs(previous, members);
+        PoolManifest manifest = copyRefs(previous, members, isWholePool);
         for (int attempt = 1; ; attempt++) {
             try {
-                return new PoolManifest(copyObjects(previous, manifest), manifest.baseRefFiles(), manifest.members());
+                return new PoolManifest(
+                        copyObjects(previous, manifest, isWholePool), manifest.baseRefFiles(), manifest.members());
             } catch (RequestException e) {
                 if (!e.isProblem(Problem.CONFLICT) || attempt == MAX_ATTEMPT_COUNT) {
                     throw e;
                 }
                 // GC has removed a tip since its ref was read, so that repository is copied as of a later instant.
-                manifest = copyRefs(manifest, listMembers());
+                manifest = copyRefs(manifest, lister.listMembers(), isWholePool);
             }
         }
     }
 
-    private PoolManifest copyRefs(PoolManifest previous, List<PoolClient.Member> members)
+    private PoolManifest copyRefs(PoolManifest previous, List<PoolClient.Member> members, boolean isWholePool)
             throws IOException, InterruptedException {
         Map<String, PoolManifest.Member> previousById = new HashMap<>();
         previous.members().forEach(member -> previousById.put(member.getId(), member));
         boolean hasNewFork = members.stream()
                 .skip(1)
                 .anyMatch(member -> !previousById.containsKey(ApiClient.getId(member.repository())));
-        List<DataFile> baseRefFiles =
-                hasNewFork ? copyBaseRefs(members.getFirst(), previous.baseRefFiles()) : previous.baseRefFiles();
+        List<DataFile> baseRefFiles = isWholePool && hasNewFork
+                ? copyBaseRefs(members.getFirst(), previous.baseRefFiles())
+                : previous.baseRefFiles();
         Map<String, PoolManifest.Member> copyByKey = new ConcurrentHashMap<>();
         jobs.forEach(members, member -> {
             PoolManifest.Member known = previousById.get(ApiClient.getId(member.repository()));
@@ -98,7 +116,7 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
     }
 
     /** Returns packs that hold all that the members of {@code current} reach. */
-    private List<DataFile> copyObjects(PoolManifest previous, PoolManifest current)
+    private List<DataFile> copyObjects(PoolManifest previous, PoolManifest current, boolean isWholePool)
             throws IOException, InterruptedException {
         Set<String> tips = refLayers.collectTips(current.listRefs());
         Set<String> haves = refLayers.collectTips(previous.listRefs());
@@ -106,7 +124,8 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
         wants.removeAll(haves);
         if (wants.isEmpty()) {
             return previous.packs();
-        } else if (shouldReplacePacks(previous.packs(), current.members().getFirst())) {
+        } else if (isWholePool
+                && shouldReplacePacks(previous.packs(), current.members().getFirst())) {
             return List.of(fetchPack(current.getObjectFormat(), tips, Set.of()));
         }
         List<DataFile> packs = new ArrayList<>(previous.packs());
@@ -115,7 +134,7 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
     }
 
     /** Without a new chain now and then, a prune could never delete a pack of a live pool. */
-    private boolean shouldReplacePacks(List<DataFile> packs, PoolManifest.Member member)
+    boolean shouldReplacePacks(List<DataFile> packs, PoolManifest.Member member)
             throws IOException, InterruptedException {
         long packBytes = packs.stream().mapToLong(DataFile::sizeBytes).sum();
         return packs.size() >= MAX_PACK_COUNT

@@ -9,16 +9,20 @@ import dev.packtable.cli.transfer.Jobs;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * All changes of pools from a cursor up to the start of their read.
  *
- * @param movedPoolIds those of {@code poolIds} that a detach has left or entered
+ * @param repositoryIdByKeyByPoolId the changed members of each changed pool
+ * @param movedPoolIds those pools that a detach has left or entered
  */
-record PoolChanges(Set<String> poolIds, Set<String> movedPoolIds, String nextCursor) {
+record PoolChanges(
+        Map<String, Map<String, String>> repositoryIdByKeyByPoolId, Set<String> movedPoolIds, String nextCursor) {
     /** A fault delays some changes if this many consecutive pages have none, but have more. */
     private static final int MAX_EMPTY_PAGE_COUNT = 3;
 
@@ -30,7 +34,7 @@ record PoolChanges(Set<String> poolIds, Set<String> movedPoolIds, String nextCur
     /** Returns nothing if {@code cursor} is no longer valid, or if a fault delays some changes. */
     static Optional<PoolChanges> read(ApiClient api, Jobs jobs, String cursor)
             throws IOException, InterruptedException {
-        Set<String> poolIds = new TreeSet<>();
+        Map<String, Map<String, String>> membersByPoolId = new TreeMap<>();
         Set<String> movedPoolIds = new TreeSet<>();
         String nextCursor = cursor;
         for (int emptyPageCount = 0; emptyPageCount < MAX_EMPTY_PAGE_COUNT; ) {
@@ -40,14 +44,18 @@ record PoolChanges(Set<String> poolIds, Set<String> movedPoolIds, String nextCur
                 break;
             }
             for (JsonNode change : page.required("changes")) {
-                poolIds.add(change.required("pool_id").asText());
+                membersByPoolId
+                        .computeIfAbsent(change.required("pool_id").asText(), _ -> new TreeMap<>())
+                        .put(
+                                change.required("member").asText(),
+                                change.required("repository_id").asText());
                 if (change.required("moved").asBoolean()) {
                     movedPoolIds.add(change.required("pool_id").asText());
                 }
             }
             nextCursor = page.required("next_cursor").asText();
             if (!page.required("has_more").asBoolean()) {
-                return Optional.of(new PoolChanges(poolIds, movedPoolIds, nextCursor));
+                return Optional.of(new PoolChanges(membersByPoolId, movedPoolIds, nextCursor));
             }
             emptyPageCount = page.required("changes").isEmpty() ? emptyPageCount + 1 : 0;
         }

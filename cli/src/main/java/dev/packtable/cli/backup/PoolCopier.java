@@ -9,10 +9,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Copies pools for one snapshot, and records the newest copy of each. Thread-safe. */
@@ -22,9 +24,13 @@ final class PoolCopier {
 
     static final String FAILURE_ADVICE = "no snapshot was added. Run the command again to resume, or see --skip-pool";
 
-    private record CopiedPool(Snapshot.Pool pool, List<String> idsAndNames) {
+    /** If it {@code isPatched}, {@code idsAndNames} omits the members that were taken from the previous snapshot. */
+    private record CopiedPool(Snapshot.Pool pool, List<String> idsAndNames, boolean isPatched) {
         CopiedPool(String poolId, DataFile file, PoolManifest manifest) {
-            this(new Snapshot.Pool(poolId, manifest.members().size(), file), manifest.listIdsAndNames());
+            this(
+                    new Snapshot.Pool(poolId, manifest.members().size(), file),
+                    manifest.listIdsAndNames(),
+                    /* isPatched= */ false);
         }
     }
 
@@ -83,6 +89,53 @@ final class PoolCopier {
         });
     }
 
+    /** Copies only the members in {@code repositoryIdByKey}, as {@link PoolPatch} does, or else the whole pool. */
+    void copyMembers(Snapshot.Pool base, Map<String, String> repositoryIdByKey, TransferBatch batch)
+            throws IOException, InterruptedException {
+        PoolBackup backup = new PoolBackup(new PoolClient(api, base.id()), files, refLayers, jobs);
+        boolean hasSucceeded = batch.runTransfer("pool " + base.id(), () -> {
+            try {
+                Optional<PoolPatch.Result> result = new PoolPatch(backup, base, repositoryIdByKey).tryCopyChanges();
+                if (result.isPresent()) {
+                    List<PoolManifest.Member> members = result.get().copiedMembers();
+                    copyByPoolId.put(
+                            base.id(),
+                            new CopiedPool(
+                                    result.get().pool(),
+                                    PoolManifest.EMPTY.withMembers(members).listIdsAndNames(),
+                                    /* isPatched= */ true));
+                    return "copied " + members.size() + " of "
+                            + result.get().pool().repositoryCount() + " repositories";
+                }
+            } catch (DamagedBackupException _) {
+                // The copy of the whole pool reports the file.
+            }
+            return "must be listed";
+        });
+        if (hasSucceeded && !copyByPoolId.containsKey(base.id())) {
+            copyPool(base.id(), batch, _ -> {});
+        }
+    }
+
+    /** Returns the pools of {@link #copyMembers} in which a member from the previous snapshot has the ID or name of a copied one. */
+    Set<String> findConflictingPatches() throws IOException {
+        Set<String> copiedKeys = streamIdsAndNames().collect(Collectors.toSet());
+        Set<String> conflicting = new HashSet<>();
+        for (CopiedPool copy : copyByPoolId.values()) {
+            if (copy.isPatched()) {
+                Set<String> ownKeys = new HashSet<>(copy.idsAndNames());
+                PoolManifest.scan(files, copy.pool().manifest(), member -> {
+                    for (String key : member.listIdAndName()) {
+                        if (copiedKeys.contains(key) && !ownKeys.remove(key)) {
+                            conflicting.add(copy.pool().id());
+                        }
+                    }
+                });
+            }
+        }
+        return conflicting;
+    }
+
     Stream<Snapshot.Pool> streamPools() {
         return copyByPoolId.values().stream().map(CopiedPool::pool);
     }
@@ -138,7 +191,7 @@ final class PoolCopier {
             copyByPoolId.put(poolId, new CopiedPool(poolId, baseFile, base));
             return "unchanged";
         }
-        DataFile file = files.writeText(manifest.format());
+        DataFile file = files.writeText(manifest::writeTo);
         checkpoints.addPool(poolId, file);
         baseByPoolId.put(poolId, file);
         copyByPoolId.put(poolId, new CopiedPool(poolId, file, manifest));

@@ -1,5 +1,8 @@
 package dev.packtable.cli.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.PoolClient;
@@ -8,14 +11,16 @@ import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.RepositoryName;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * One pool in a snapshot.
@@ -36,43 +41,78 @@ record PoolManifest(List<DataFile> packs, List<DataFile> baseRefFiles, List<Memb
         String getId() {
             return ApiClient.getId(repository);
         }
+
+        /** No two members of a snapshot may have one of these in common. */
+        List<String> listIdAndName() {
+            return List.of(getId(), getName().value());
+        }
+
+        /** Each line repeats the name, so that a line filter can extract one repository. */
+        String format() {
+            RepositoryName name = getName();
+            StringBuilder text = new StringBuilder("repository " + name + " " + fingerprint + " "
+                    + Latin1Strings.fromText(repository.toString()) + "\n");
+            refs.layerFiles().forEach(file -> text.append("refs " + name + " " + file + "\n"));
+            refs.inlineLayer().forEach((refName, id) -> text.append("ref " + name + " " + id + " " + refName + "\n"));
+            return text.toString();
+        }
+    }
+
+    @FunctionalInterface
+    interface MemberVisitor {
+        void visit(Member member) throws IOException;
     }
 
     static PoolManifest read(DataFiles files, DataFile file) throws IOException {
-        PoolManifest manifest = new PoolManifest(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        for (String line : files.readText(file).lines().toList()) {
-            String[] fields = line.split(" ", 4);
-            switch (fields[0]) {
-                case "pack" -> manifest.packs.add(DataFile.parse(fields[1]));
-                case "base-refs" -> manifest.baseRefFiles.add(DataFile.parse(fields[1]));
-                case "repository" ->
-                    manifest.members.add(new Member(
-                            Json.MAPPER.readTree(Latin1Strings.toText(fields[3])),
-                            fields[2],
-                            new StoredRefs(new ArrayList<>(), new TreeMap<>())));
-                case "refs" -> manifest.members.getLast().refs().layerFiles().add(DataFile.parse(fields[2]));
-                case "ref" -> manifest.members.getLast().refs().inlineLayer().put(fields[3], fields[2]);
-                default -> throw new CommandException(file + " has a line of the unknown kind '" + fields[0] + "'");
-            }
-        }
-        return manifest;
+        List<Member> members = new ArrayList<>();
+        return scan(files, file, members::add).withMembers(members);
     }
 
-    /** Each line of a member repeats its name, so that a line filter can extract one repository. */
-    String format() {
-        StringBuilder text = new StringBuilder();
-        packs.forEach(pack -> text.append("pack " + pack + "\n"));
-        baseRefFiles.forEach(file -> text.append("base-refs " + file + "\n"));
-        for (Member member : members) {
-            RepositoryName name = member.getName();
-            text.append("repository " + name + " " + member.fingerprint() + " "
-                    + Latin1Strings.fromText(member.repository().toString()) + "\n");
-            member.refs().layerFiles().forEach(file -> text.append("refs " + name + " " + file + "\n"));
-            member.refs()
-                    .inlineLayer()
-                    .forEach((refName, id) -> text.append("ref " + name + " " + id + " " + refName + "\n"));
+    /** Passes each member of {@code file} to {@code visitor}, and holds only one at a time. Returns the manifest without them. */
+    static PoolManifest scan(DataFiles files, DataFile file, MemberVisitor visitor) throws IOException {
+        PoolManifest header = new PoolManifest(new ArrayList<>(), new ArrayList<>(), List.of());
+        Member member = null;
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(files.openText(file), ISO_8859_1))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                String[] fields = line.split(" ", 4);
+                switch (fields[0]) {
+                    case "pack" -> header.packs.add(DataFile.parse(fields[1]));
+                    case "base-refs" -> header.baseRefFiles.add(DataFile.parse(fields[1]));
+                    case "repository" -> {
+                        if (member != null) {
+                            visitor.visit(member);
+                        }
+                        member = new Member(
+                                Json.MAPPER.readTree(Latin1Strings.toText(fields[3])),
+                                fields[2],
+                                new StoredRefs(new ArrayList<>(), new TreeMap<>()));
+                    }
+                    case "refs" -> requireNonNull(member).refs().layerFiles().add(DataFile.parse(fields[2]));
+                    case "ref" -> requireNonNull(member).refs().inlineLayer().put(fields[3], fields[2]);
+                    default -> throw new CommandException(file + " has a line of the unknown kind '" + fields[0] + "'");
+                }
+            }
         }
-        return text.toString();
+        if (member != null) {
+            visitor.visit(member);
+        }
+        return header;
+    }
+
+    PoolManifest withMembers(List<Member> newMembers) {
+        return new PoolManifest(packs, baseRefFiles, newMembers);
+    }
+
+    void writeTo(Writer text) throws IOException {
+        for (DataFile pack : packs) {
+            text.write("pack " + pack + "\n");
+        }
+        for (DataFile file : baseRefFiles) {
+            text.write("base-refs " + file + "\n");
+        }
+        for (Member member : members) {
+            text.write(member.format());
+        }
     }
 
     boolean hasRefsOf(List<PoolClient.Member> liveMembers) {
@@ -84,10 +124,9 @@ record PoolManifest(List<DataFile> packs, List<DataFile> baseRefFiles, List<Memb
                         .toList());
     }
 
-    /** No two members of a snapshot may have one of these in common. */
     List<String> listIdsAndNames() {
         return members.stream()
-                .flatMap(member -> Stream.of(member.getId(), member.getName().value()))
+                .flatMap(member -> member.listIdAndName().stream())
                 .toList();
     }
 

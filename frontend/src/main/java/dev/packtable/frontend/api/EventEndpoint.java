@@ -51,10 +51,13 @@ public final class EventEndpoint {
 
     record PageJson(List<EventJson> events, String nextCursor, boolean hasMore) {}
 
-    record PoolChangeJson(String poolId, String repositoryId, boolean moved) {
+    record PoolChangeJson(String poolId, String member, String repositoryId, boolean moved) {
         static PoolChangeJson from(PoolChangePage.Change change) {
             return new PoolChangeJson(
-                    HexFormat.of().toHexDigits(change.poolId()), change.repositoryId(), change.isMove());
+                    HexFormat.of().toHexDigits(change.poolId()),
+                    HexFormat.of().toHexDigits(change.memberKey()),
+                    change.repositoryId(),
+                    change.isMove());
         }
     }
 

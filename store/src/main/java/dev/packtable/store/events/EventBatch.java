@@ -125,7 +125,7 @@ final class EventBatch {
                     .setEpochMillis(MemberId.parse(state.getCreatedAs()).getEpochMillis()));
         }
         if (recordsPools && !publishedId.equals(state.getId())) {
-            addEvent(startRecord(MOVE_TYPE).setPoolId(publishedId.pool().value()));
+            addEvent(setMember(startRecord(MOVE_TYPE), publishedId));
             addEvent(startRecord(MOVE_TYPE));
         }
         // A change of cluster version 2 has no record. The pushes before it were published before it took effect.
@@ -253,10 +253,12 @@ final class EventBatch {
                 .setName(progress.getSource().getName())
                 .setEpochMillis(epochMillis);
         return recordsPools
-                ? record.setPoolId(MemberId.parse(progress.getSource().getMemberId())
-                        .pool()
-                        .value())
+                ? setMember(record, MemberId.parse(progress.getSource().getMemberId()))
                 : record;
+    }
+
+    private static EventRecord.Builder setMember(EventRecord.Builder record, MemberId id) {
+        return record.setPoolId(id.pool().value()).setMember(id.member());
     }
 
     private void addEvent(EventRecord.Builder event) {

@@ -143,7 +143,7 @@ public final class EventFeed {
         if (cursor != null
                 && (!cursor.hasDeletionFence()
                         || cursor.getDeletionFence() != fence
-                        || !page.records().stream().allMatch(EventRecord::hasPoolId))) {
+                        || !page.records().stream().allMatch(EventRecord::hasMember))) {
             throw new InvalidRequestException(
                     "the cursor is of the event feed, or from before a recovery or an upgrade");
         }
@@ -151,6 +151,7 @@ public final class EventFeed {
                 page.records().stream()
                         .map(record -> new PoolChangePage.Change(
                                 record.getPoolId(),
+                                record.getMember(),
                                 record.getRepositoryId(),
                                 record.getType().equals(EventBatch.MOVE_TYPE)))
                         .toList(),
