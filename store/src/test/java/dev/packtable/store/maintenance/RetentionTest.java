@@ -268,6 +268,25 @@ class RetentionTest {
     }
 
     @Test
+    void historyThatExpiresBetweenTheMarksOfAGcIsRemoved() throws IOException {
+        setLifetime(UPSTREAM, new Lifetime(Duration.ZERO, null));
+        dropCommit(FORK, "retained");
+        runtime.advanceClock(Duration.ofHours(1));
+        dropCommit(UPSTREAM, "garbage");
+        AtomicInteger markCount = new AtomicInteger();
+        table.scanListener = range -> {
+            if (range.equals(PoolCell.UNFOLDED_LOSS.getRange()) && markCount.incrementAndGet() == 2) {
+                frontendLeadMillis = -2 * RETENTION_PERIOD.toMillis();
+            }
+        };
+
+        runtime.advanceClock(RETENTION_PERIOD.multipliedBy(2));
+
+        assertThat(markCount).hasValueGreaterThanOrEqualTo(2);
+        assertThat(getObjectCount(UPSTREAM)).isEqualTo(OBJECTS_PER_COMMIT);
+    }
+
+    @Test
     void restoreCostsTheSameReadsForAnyNumberOfRefs() throws IOException {
         List<Integer> readCounts = new ArrayList<>();
         for (int refCount : List.of(100, 5000)) {
