@@ -64,11 +64,11 @@ final class DeltaResolver {
     /** Resolves all other entries. {@code basesById} are the missing bases that {@code state} reaches. */
     void resolveThin(RepositoryState state, Map<ObjectId, NumberedObject> basesById) {
         var bases = List.copyOf(basesById.entrySet());
-        if (!isParallel() && !bases.isEmpty()) {
+        if (!bases.isEmpty() && !pack.getRuntime().exceeds(Threshold.SLICED_BASE_COUNT, bases.size())) {
             state.getLoader()
                     .runRelocating(loader -> loader.loadRecentSegments(state::isProbablyNeeded, HeaderExtent.OUTLINE));
             state.getLoader()
-                    .loadObjects(
+                    .loadBases(
                             bases.stream().map(base -> base.getValue().number()).toList());
         }
         resolveFromRoots(bases.size(), (pending, i) -> {

@@ -75,7 +75,7 @@ public final class DeltaSearch {
         paths = PathHistory.compute(objectIndex, loader, content, upstream, olderObjects);
         sizer = new DeltaSizer(pack.createReader());
         budget = new ExpansionBudget(pack);
-        externalBases = loader.readInfos(RoaringBitmap.bitmapOfUnordered(IntStream.range(0, pack.getEntryCount())
+        externalBases = loader.readBaseInfos(RoaringBitmap.bitmapOfUnordered(IntStream.range(0, pack.getEntryCount())
                 .flatMap(entry -> IntStream.of(pack.getBaseKey(entry), paths.getPreviousKey(entry)))
                 .map(SpooledPack::toNumber)
                 .filter(olderObjects::contains)

@@ -253,7 +253,7 @@ final class PathHistory {
     /** Sets the previous versions that are among {@code candidates}, and returns the other {@code entries}. */
     private List<Integer> selectPreviousVersions(List<Integer> entries, RoaringBitmap candidates) {
         Map<ObjectId, List<ObjectInfo>> infosById =
-                loader.readInfos(RoaringBitmap.and(candidates, olderObjects)).values().stream()
+                loader.readBaseInfos(RoaringBitmap.and(candidates, olderObjects)).values().stream()
                         .collect(Collectors.groupingBy(ObjectInfo::id));
         for (int entry : entries) {
             infosById.getOrDefault(externalIds.get(entry), List.of()).stream()

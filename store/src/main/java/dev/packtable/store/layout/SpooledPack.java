@@ -166,7 +166,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     /** Reserves memory for the attributes of the delta bases {@code numbers} of {@code loader}, and returns them by number. */
     public Int2ObjectMap<ObjectInfo> readExternalBases(ObjectLoader loader, RoaringBitmap numbers) {
         reservation.growTo(Item.EXTERNAL_BASE, numbers.getCardinality());
-        return loader.readInfos(numbers);
+        return loader.readBaseInfos(numbers);
     }
 
     public void setPayload(int entry, long spoolOffset, int length, int inflatedSize, int objectSize) {

@@ -563,10 +563,19 @@ public final class ObjectLoader implements DeltaSource {
 
     /** Returns the attributes of {@code numbers} by number. */
     public Int2ObjectMap<ObjectInfo> readInfos(RoaringBitmap numbers) {
+        return readInfos(numbers, Threshold.SLICED_BATCH_OBJECT_COUNT);
+    }
+
+    /** Like {@link #readInfos(RoaringBitmap)}, for the delta bases of a new segment, of which few share a chunk. */
+    public Int2ObjectMap<ObjectInfo> readBaseInfos(RoaringBitmap numbers) {
+        return readInfos(numbers, Threshold.SLICED_BASE_COUNT);
+    }
+
+    private Int2ObjectMap<ObjectInfo> readInfos(RoaringBitmap numbers, Threshold slicedCount) {
         Int2ObjectMap<ObjectInfo> infos = new Int2ObjectOpenHashMap<>();
-        if (!services.runtime().exceeds(Threshold.SLICED_BATCH_OBJECT_COUNT, numbers.getCardinality())) {
+        if (!services.runtime().exceeds(slicedCount, numbers.getCardinality())) {
             IntList list = IntList.of(numbers.toArray());
-            createChainLoader(list.size()).loadObjects(List.of(), list);
+            createChainLoader(list.size(), slicedCount).loadObjects(List.of(), list);
             list.forEach((int number) -> infos.put(number, readInfo(number)));
             return infos;
         }
@@ -599,12 +608,17 @@ public final class ObjectLoader implements DeltaSource {
 
     /** Loads the chunks of {@code numbers} and of their delta bases, up to a size limit, with the round trips of the longest chain. */
     public void loadContents(List<Integer> numbers) {
-        loadChains(numbers, List.of());
+        loadChains(numbers, List.of(), Threshold.SLICED_BATCH_OBJECT_COUNT);
     }
 
     /** Like {@link #loadContents}, and also loads what {@link #readInfo} needs. */
     public void loadObjects(List<Integer> numbers) {
-        loadChains(numbers, numbers);
+        loadChains(numbers, numbers, Threshold.SLICED_BATCH_OBJECT_COUNT);
+    }
+
+    /** Like {@link #loadObjects}, for the delta bases of a thin pack, of which few share a chunk. */
+    public void loadBases(List<Integer> numbers) {
+        loadChains(numbers, numbers, Threshold.SLICED_BASE_COUNT);
     }
 
     /** Passes each of {@code numbers} to {@code visitor} in order, after a batch has loaded its content. */
@@ -698,13 +712,13 @@ public final class ObjectLoader implements DeltaSource {
         return entries.readEntry(number);
     }
 
-    private void loadChains(List<Integer> numbers, List<Integer> infoNumbers) {
-        runRelocating(current -> current.createChainLoader(numbers.size()).loadObjects(numbers, infoNumbers));
+    private void loadChains(List<Integer> numbers, List<Integer> infoNumbers, Threshold slicedCount) {
+        runRelocating(current ->
+                current.createChainLoader(numbers.size(), slicedCount).loadObjects(numbers, infoNumbers));
     }
 
-    private DeltaChainLoader createChainLoader(int objectCount) {
-        boolean readsRanges =
-                !isWalkingTrees && !services.runtime().exceeds(Threshold.SLICED_BATCH_OBJECT_COUNT, objectCount);
+    private DeltaChainLoader createChainLoader(int objectCount, Threshold slicedCount) {
+        boolean readsRanges = !isWalkingTrees && !services.runtime().exceeds(slicedCount, objectCount);
         return new DeltaChainLoader(
                 this, entries, services.runtime(), services.caches().heapBytes(), readsRanges);
     }

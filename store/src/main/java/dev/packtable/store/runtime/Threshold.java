@@ -139,6 +139,8 @@ public enum Threshold {
     SLICE_BYTES(1 << 10),
     /** A batch of more objects reads whole chunks. */
     SLICED_BATCH_OBJECT_COUNT(64),
+    /** The same limit for the external delta bases of a push or compaction. A push with more reads them on demand. */
+    SLICED_BASE_COUNT(1024),
     /** A process reads a whole chunk once it has read ranges of it in more round trips. */
     RANGE_READ_COUNT(4),
     /** A push reads the local indexes of the tip tree up to this size, 27,000 objects. More cost more than the round trips that they save. */

@@ -21,8 +21,13 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColdPushTest {
+    private static final int FILE_COUNT = 6000;
+    private static final int FILE_BYTES = 2000;
+
     /** The count includes opening the repository and reserving the store's first object numbers. */
     @Test
     void roundTripsDoNotGrowWithTheDeltaChains(@TempDir Path directory) throws IOException {
@@ -86,6 +91,32 @@ class ColdPushTest {
         assertThat(fixture.store.open(UPSTREAM).getPoolStatistics().segmentCount())
                 .isEqualTo(2);
         assertThat(keysRead.count() - startCount).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 600})
+    void manyScatteredBasesAreReadAsSlices(int editCount, @TempDir Path directory) throws IOException {
+        StoreFixture fixture = new StoreFixture(directory);
+        Random random = new Random(1);
+        Map<String, String> files = new HashMap<>();
+        Map<String, String> edits = new HashMap<>();
+        for (int i = 0; i < FILE_COUNT; i++) {
+            String path = "directory" + i / 500 + "/file" + i;
+            files.put(path, TestHistory.createRandomBytes(random, FILE_BYTES));
+            if (i % (FILE_COUNT / editCount) == 0) {
+                edits.put(path, files.get(path) + "edit");
+            }
+        }
+        ObjectId parent = fixture.history.createCommit(files);
+        fixture.push(UPSTREAM, MAIN, parent);
+        ObjectId tip = fixture.history.createCommit(edits, parent);
+        var readBytes = fixture.metrics.counter("packtable.chunk.read.bytes");
+        double startBytes = readBytes.count();
+
+        int roundTripCount = countPushRoundTrips(fixture, directory, tip, parent);
+
+        assertThat(roundTripCount).isLessThanOrEqualTo(10);
+        assertThat(readBytes.count() - startBytes).isLessThan(FILE_COUNT * FILE_BYTES / 3);
     }
 
     /** The random file makes the first segment too large to be merged with later pushes. */
