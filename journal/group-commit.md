@@ -137,6 +137,6 @@ With the `busy` workload on 96 front ends of 2 cores, this pacing and the table'
 - Repeat the comparison with the limit of 24, and the runs on 128 cores. The goal of 15,000 a second has not been tested since these changes.
 - Pushes that wait for slow reads are not refused: those on 96 front ends took 3 to 7 s. Only a backlog of batches is.
 - A push that outlasts two merges of the overlay retries. On a starved machine, with 400 ms per storage call, lone commits were attempted twice as often as pushes succeeded. The merge interval should follow the pushes' duration.
-- A thin push looks up each base in the index, and reads 155 to 270 kB of chunks on 96 front ends. Those reads were not traced.
+- A thin push looks up each base in the index, and reads 155 to 270 kB of chunks on 96 front ends. [push-reads.md](push-reads.md) traces those reads.
 - A pool's index rows are adjacent. Spreading them by key would cost each small pool's push several calls, so it needs splits by load.
 - The chaos run's bursts form batches only if their pushes overlap, which it does not check. Only the simulation crashes a batch at every step, and nothing tests a stall of 10 s in its queue.

@@ -113,6 +113,8 @@ Two later changes met that goal without a new format. Round trips before streami
 
 ## Next steps
 
+[push-reads.md](push-reads.md) continues this for pushes.
+
 1. Put the local indexes and chunks of the tip's trees into the outline, so that a merge needs no whole header.
 2. Store in a commit's node the objects that it replaces. A depth-1 fetch still compares trees, and reads 1.2 to 1.6 MB.
 3. A fetch that searches for a new delta reads as much, which is the p90 of a fetch from 10 behind.
