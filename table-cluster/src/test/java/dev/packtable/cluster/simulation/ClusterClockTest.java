@@ -57,8 +57,11 @@ class ClusterClockTest {
             assertThat(time.latestMillis()).isGreaterThan(getTrueMillis() - TOLERANCE_MILLIS);
         }
         cluster.nodes.get(2).kill();
+        long offsetMillis = client.clock.findEstimate().orElseThrow().latestMillis() - getTrueMillis();
         assertThatThrownBy(this::readTime).isInstanceOf(UnavailableException.class);
-        assertThat(client.clock.findEstimate()).isPresent();
+        assertThat(client.clock.findEstimate().orElseThrow().latestMillis() - getTrueMillis())
+                .as("the estimate advances during the failed read")
+                .isBetween(offsetMillis - TOLERANCE_MILLIS, offsetMillis + TOLERANCE_MILLIS);
     }
 
     @Test
