@@ -20,6 +20,5 @@ the page cache. Real packs, or a cold disk, add the time to read the whole backu
 
 ## Next steps
 
-1. A changed pool is still listed whole, and its manifest is one file on the heap. One push among a million *forks* therefore costs
-   as much as before. That needs manifests in parts, and a pack request without the tips of all members.
+1. A large pool's manifest is now [patched](millions-of-repositories.md#backup), but is still one file that each snapshot writes again.
 2. The first snapshot, `verify`, `prune` and `restore` hold an entry for every pool. Every snapshot reads all transfer records.

@@ -51,7 +51,5 @@ compacts the three fixtures, and restores their backups. These ran by hand, with
 
 ## What remains
 
-- Each read of the event feed still asks every shard for marks of version 2. A front end of 0.3.0 can write one shortly after
-  the raise, so an empty answer proves nothing for good. At version 4 it does, and the read could then be dropped per process.
 - `sends_checksums` and `supports_hint_paging` are always set, for 0.3.0. They can go with cluster version 3.
 - An `object_token` that 0.3.0 issued at version 2 opens nothing on a new front end. It expires with its callback's timeout.

@@ -1,0 +1,58 @@
+# Millions of repositories, and many retained forks
+
+[Capacity](../docs/capacity.md#millions-of-repositories) has the figures. Two million repositories were not reached: both runs ended at their time limits, with 1.29 million on three
+nodes and 1.62 million on one, each beside a million forks.
+
+## Why a fork and a poll grew with the pool
+
+A member's state is one key and three ranges, which are almost always empty. Each range was a RocksDB seek through all files, since the prefix filter covers the whole pool. At 250,000
+forks, those scans were 22% of the storage node's samples. A scan now records the gap to the next key of its kind, and they were 5% of a poll's at a million. What remains of a
+cold poll there is two point reads (25%), the heap cache's bookkeeping and GC (12%). At 100,000 forks all cells fit the cache.
+
+| Change | Reads saved |
+| --- | --- |
+| A reservation is written without a read before it | One per create and fork |
+| A new pool is not read back | One per create |
+| A fork's size comes from its parent's checkpoint | One per fork |
+
+A create is now 2 writes and 1 read, and a fork 2 writes and 4 reads. Name and pool are in different partitions, so neither can be one write. The changes were timed only together, alternately
+on the same data of three nodes. CPU ms of all processes; the first of three runs of the old build timed out while a node was catching up.
+
+| | Before | After |
+| --- | --- | --- |
+| Create | 2.88, 2.89 | 2.33, 2.66, 2.67 |
+| Fork | 3.28, 3.74 | 2.53, 3.00, 3.05 |
+| Poll of a fork | 0.87, 0.92 | 0.77, 0.82, 0.86 |
+
+Cached single keys no longer get a range of their own, and ranges compare as arrays. That took a cold poll from 0.13 to 0.12 ms of storage CPU, which is within the noise.
+
+**Bytes written miss the goal of 1.25 times**, at 1.6. The likely cause is the further level of the Raft store's compaction, which was not measured. On three nodes a create and push went from 37 to
+61 kB and from 4.8 to 6.0 ms, and a fork from 6.5 to 10.2 kB and from 1.1 to 1.6 ms. Measurements of a few seconds after a load include its compactions, so their bytes mean nothing.
+
+## Retained forks
+
+Reading the code found four costs that grew without a bound. None was measured before its fix.
+
+- A page of live members read the refs of all deleted forks between them. It now has a limit, and then falls back to queries per member.
+- Deleted members took five queries each, and now share ranges.
+- GC held a version per member. Its second mark now skips what is older than its start.
+- GC walked a shared snapshot with reference counts once per fork. `RefWalker` stops once the closure has its targets.
+
+One node and one front end on a saturated machine ran 276,789 cycles of fork, push and delete in 7 minutes, at 4.0 to 5.4 ms of CPU each. Retention, name history and feed progress were shortened to 10 minutes.
+A page of deleted repositories took at most 149 ms, and an unrelated poll 158 ms. Purging kept pace, no maintenance task failed, and the content store ended at 1 MiB. The Raft store ended at 93 MiB: 830,370 events, the name
+filters and its log. It also had 858 pointers and 3,709 progress cells, probably deleted since their groups' last checkpoints; that was not verified.
+
+The simulation found that GC could run in the new pool of a detach that had lost its lease, and free copied retained history. GC now waits for the marker to go.
+
+## Backup
+
+`/pool-changes` names each member's key, because a restored repository's ID does not tell it. `PoolPatch` reads those members, and streams the others from the previous manifest, so the format is unchanged.
+Manifests in parts would save writing it again, but the documented recovery script reads one file. The measured pool had 3,001 real members and 996,999 generated ones.
+
+## Next steps
+
+1. An emptied node was not ready after 80 s with 2.3 GiB. Profile the snapshot transfer and `CellCopier` with small cells.
+2. The storage CPU of a create grows 2.6 times, unprofiled. Try a larger memtable or tiered compaction for the Raft store, and fewer keys: each cell also has one by version.
+3. Run 2 million repositories, a million cycles, and forks on several machines.
+4. GC folds the losses of members one after another, and keeps their IDs. Each slice of the sweep reads all references of a pool.
+5. The first backup of a pool of a million forks needs heap for all of them, and was not run.
