@@ -8,7 +8,7 @@ A model that had not written the code read it for races, and ran it under faults
 | --- | --- | --- |
 | A detach could succeed with a copy that had no refs. | Reading | Fixed |
 | [Hot tablets never stopped moving](index-load.md#moves-that-never-ended) under a fluctuating load. | A chaos seed's logs, then a simulation | Fixed |
-| A clone that races with the creation of a SHA-256 repository can get "mismatched object format". | Chaos seed 73110 | Open |
+| A clone that races with the creation of a SHA-256 repository can get "mismatched object format". | Chaos seed 73110 | Fixed: `ls-refs` then answers "not found", which was true when the command began. A 404 for the capabilities would tell a former owner's token that its name is in use. |
 | A GC on request took over 60 s. | Chaos seed 73101 | Open, and [known](queued-major-compaction.md#still-open) |
 
 **The detach.** It checked for a recovery of the new pool's tablet only since its last read of the copy. A recovery before that read could undo the pushed refs, and the move
@@ -54,7 +54,6 @@ Against the mean of its neighbours, one phase with forks gained 4% and the other
 
 ## What remains
 
-- Answer "not found" in the capabilities of a missing repository, or accept the mismatch in the chaos checker beside a creation of that name.
 - Give the waiters for a major lease a queue, and let one run answer all equal requests that preceded it.
 - Add lossy recoveries to the store simulation.
 - Measure forks and clones beside writers on idle machines.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,32 @@ final class ObjectFormatApiTest extends FrontendTestBase {
         assertThat(postRefused("commits", commit)).contains("old_id" + expected);
         frontend.callApi("GET", APP + "/-/commit?revision=" + OTHER_ZERO_ID.replace('0', '1'), "")
                 .assertStatus(404);
+    }
+
+    @Test
+    void listingDoesNotFindSha256RepositoryThatWasCreatedAfterTheCapabilities() throws Exception {
+        assertThat(frontend.sendGet(
+                                TestFrontend.ADMIN_TOKEN,
+                                "/acme/new.git/info/refs?service=git-upload-pack",
+                                "Git-Protocol",
+                                "version=2")
+                        .getText())
+                .contains("object-format=sha1");
+        frontend.callApi("POST", "/repositories", "{'name':'acme/new','object_format':'sha256'}")
+                .assertStatus(201);
+        String listing = "0014command=ls-refs\n" + encodeLines("object-format=sha1", "0001", "0000");
+
+        assertThat(frontend.send(
+                                TestFrontend.ADMIN_TOKEN,
+                                "POST",
+                                "/acme/new.git/git-upload-pack",
+                                listing.getBytes(StandardCharsets.ISO_8859_1),
+                                "Content-Type",
+                                "application/x-git-upload-pack-request",
+                                "Git-Protocol",
+                                "version=2")
+                        .getText())
+                .contains("repository acme/new not found");
     }
 
     @Test

@@ -6,6 +6,8 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFormat;
 import dev.packtable.store.ObjectId;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
 import org.jspecify.annotations.Nullable;
 
 /** The object format of one command, which its capability or its first ID tells. The default is SHA-1. Not thread-safe. */
@@ -37,11 +39,26 @@ final class ClientFormat {
     }
 
     void checkAgainst(Repository repository) {
-        ObjectFormat clientFormat = requireNonNullElse(format, ObjectFormat.SHA_1);
-        if (clientFormat != repository.getObjectFormat()) {
-            throw new InvalidRequestException("mismatched object format: the repository has "
-                    + repository.getObjectFormat().getName() + ", and the client " + clientFormat.getName());
+        if (requireNonNullElse(format, ObjectFormat.SHA_1) != repository.getObjectFormat()) {
+            throw new InvalidRequestException(describeMismatch(repository));
         }
+    }
+
+    /**
+     * For {@code ls-refs}, in which git repeats the advertised format. A name without a repository is advertised as SHA-1, so
+     * {@code repository} got {@code name} after the client's command began.
+     */
+    void checkAdvertised(RepositoryName name, Repository repository) {
+        if (format == ObjectFormat.SHA_1 && repository.getObjectFormat() != format) {
+            throw new RepositoryNotFoundException(name, " as sha1; " + describeMismatch(repository));
+        }
+        checkAgainst(repository);
+    }
+
+    private String describeMismatch(Repository repository) {
+        return "mismatched object format: the repository has "
+                + repository.getObjectFormat().getName() + ", and the client "
+                + requireNonNullElse(format, ObjectFormat.SHA_1).getName();
     }
 
     private boolean isConsistent(ObjectFormat other) {

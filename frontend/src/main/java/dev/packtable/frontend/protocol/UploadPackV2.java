@@ -69,7 +69,7 @@ final class UploadPackV2 {
         session.getRequest().setKind("ls_refs");
         RefFormat format = RefFormat.Version2.parse(reader);
         Repository repository = session.openForListing();
-        clientFormat.checkAgainst(repository);
+        clientFormat.checkAdvertised(session.getCall().repositoryName(), repository);
         session.writeRefs(repository, format);
     }
 
