@@ -3,6 +3,8 @@
 
 PACKTABLE_HOME=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
 REQUIRED_JAVA_VERSION=25
+# Where the libraries are outside a checkout. bin/package appends the version in the archive's copy of this file.
+ARCHIVE_LIB_DIRECTORY=lib
 
 exit_with_error() {
   printf 'packtable: %s\n' "$1" >&2
@@ -71,7 +73,7 @@ get_version() {
 # Sets PACKTABLE_LIB to the directory of jars and native libraries. In a checkout, builds it if the sources changed.
 prepare_libraries() {
   if [[ ! -f $PACKTABLE_HOME/pom.xml ]]; then
-    PACKTABLE_LIB=$PACKTABLE_HOME/lib
+    PACKTABLE_LIB=$PACKTABLE_HOME/$ARCHIVE_LIB_DIRECTORY
     return
   fi
   PACKTABLE_LIB=$PACKTABLE_HOME/dist/lib
