@@ -52,6 +52,11 @@ public final class RequestContext {
         return pendingCallCount.get() > 0;
     }
 
+    /** Returns {@link #isWaitingForStorage} of the caller's request, for any thread. It is always false without a request. */
+    public static BooleanSupplier getStorageWaitReader() {
+        return RequestTask.isBound() ? RequestTask.getCurrent().context::isWaitingForStorage : () -> false;
+    }
+
     /** Runs {@code call}, which waits for storage, and counts it as a round trip of the caller's request. */
     public static <T, E extends Throwable> T callAsRoundTrip(ScopedValue.CallableOp<T, E> call) throws E {
         if (!RequestTask.isBound()) {

@@ -40,8 +40,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -163,6 +166,42 @@ class PushBatchTest {
     }
 
     @Test
+    void smallPushIsRefusedWhileEverMorePushesWaitForStorage() throws Exception {
+        Callable<RefResult> late = createPush(UPSTREAM, "late", createCommit("late"));
+        Map<String, String> files =
+                IntStream.range(0, 1100).boxed().collect(Collectors.toMap(i -> "file-" + i, i -> "content " + i));
+        Callable<RefResult> large = createPush(UPSTREAM, "large", fixture.history.createCommit(files, base));
+        CompletableFuture<Boolean> storageAnswer = new CompletableFuture<>();
+        List<Future<RefResult>> results = new ArrayList<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                // The backlog is 16 in the first two intervals, and 25 in the third.
+                for (int second = 1; second <= 3; second++) {
+                    monotonicNanos = Duration.ofSeconds(second).toNanos();
+                    while (results.size() < (second < 3 ? 16 : 24)) {
+                        results.add(startStalledPush(threads, "stalled-" + results.size(), storageAnswer));
+                    }
+                    String branch = "quick-" + second;
+                    assertThat(createPush(UPSTREAM, branch, createCommit(branch))
+                                    .call())
+                            .isEqualTo(UPDATED);
+                }
+                results.add(startStalledPush(threads, "last", storageAnswer));
+
+                assertThatThrownBy(late::call)
+                        .isInstanceOf(UnavailableException.class)
+                        .hasMessageContaining("overloaded");
+                assertThat(large.call()).isEqualTo(UPDATED);
+            } finally {
+                storageAnswer.complete(true);
+            }
+        }
+
+        assertThat(results).map(Future::resultNow).containsOnly(UPDATED);
+        assertThat(late.call()).isEqualTo(UPDATED);
+    }
+
+    @Test
     void unknownOutcomeReachesEveryPush() throws Exception {
         isOutcomeLost = true;
 
@@ -203,6 +242,22 @@ class PushBatchTest {
         return () -> store.open(name)
                 .push(request, new ByteArrayInputStream(pack), ProgressListener.NONE)
                 .getFirst();
+    }
+
+    /** Returns once the push is in a storage round trip, which ends with {@code storageAnswer}. */
+    private Future<RefResult> startStalledPush(
+            ExecutorService threads, String branch, CompletableFuture<Boolean> storageAnswer) throws Exception {
+        CompletableFuture<Boolean> isStalled = new CompletableFuture<>();
+        FutureTask<RefResult> result = new FutureTask<>(createPush(UPSTREAM, branch, createCommit(branch), _ -> {
+            RequestContext.callAsRoundTrip(() -> {
+                isStalled.complete(true);
+                return storageAnswer.join();
+            });
+            return Map.of();
+        }));
+        threads.execute(() -> new RequestContext(memory, 1 << 20, Runnable::run, () -> false).runRequest(result));
+        isStalled.get(1, TimeUnit.MINUTES);
+        return result;
     }
 
     private List<Future<RefResult>> pushTogether(List<Callable<RefResult>> pushes) throws Exception {

@@ -98,16 +98,28 @@ final class PushBatcher {
     private final StoreServices services;
     private final StoreRuntime runtime;
     private final CommitPacer pacer;
+    private final PushBacklog backlog;
     private final Map<PoolId, PoolQueue> queues = new HashMap<>();
 
     PushBatcher(StoreServices services, CommitPacer pacer) {
         this.services = services;
         this.pacer = pacer;
         runtime = services.runtime();
+        backlog = new PushBacklog(runtime::getMonotonicNanos);
     }
 
-    /** Throws {@link UnavailableException} if pushes into {@code pool} arrive faster than storage commits them. */
-    synchronized void checkBacklog(PoolId pool) {
+    /** Throws {@link UnavailableException} if pushes into {@code pool} arrive faster than storage serves them. */
+    PushBacklog.Permit admitPush(PoolId pool, long objectCount) {
+        checkWaitingBatches(pool);
+        if (runtime.exceeds(Threshold.SMALL_SEGMENT_OBJECT_COUNT, objectCount)) {
+            // A large push waits for storage for long even if that is idle.
+            return () -> {};
+        }
+        return backlog.tryAdmitPush(pool, RequestContext.getStorageWaitReader())
+                .orElseThrow(() -> createRefusal(PushBacklog.INTERVAL));
+    }
+
+    private synchronized void checkWaitingBatches(PoolId pool) {
         PoolQueue queue = queues.get(pool);
         if (queue != null
                 && queue.waiting.stream()
@@ -252,6 +264,6 @@ final class PushBatcher {
     private UnavailableException createRefusal(Duration waitTime) {
         runtime.getMetrics().counter("packtable.push.batch.refusals").increment();
         return new UnavailableException(
-                "the pool is overloaded (pushes wait over " + waitTime.toSeconds() + " s for earlier commits)");
+                "the pool is overloaded (pushes wait over " + waitTime.toSeconds() + " s for storage)");
     }
 }

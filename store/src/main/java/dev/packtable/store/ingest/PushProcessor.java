@@ -106,11 +106,11 @@ public final class PushProcessor {
             ProgressListener progress,
             Function<RepositoryState, RoaringBitmap> restoredFinder)
             throws IOException {
-        batcher.checkBacklog(state.getId().pool());
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
         PushDefects defects = new PushDefects(selectTolerance(request), state);
         ScopedValue.CallableOp<PushOutcome, IOException> task = () -> {
-            try (SpooledPack pack = new SpooledPack(services, state.getLoader(), memory, header.objectCount())) {
+            try (var _ = batcher.admitPush(state.getId().pool(), header.objectCount());
+                    SpooledPack pack = new SpooledPack(services, state.getLoader(), memory, header.objectCount())) {
                 ThinBases bases = new ThinBases(pack);
                 RepositoryState current = input == null
                         ? state
