@@ -21,6 +21,12 @@ record PeerSelector(long ownSeed, int coreCount, List<Peer> peers) {
     /** Each front end that takes pushes reads the changes of all others from the pool's leader, so halving them is worth a hop. */
     private static final int MIN_PUSH_CONCENTRATION = 2;
 
+    /**
+     * From this many front ends, the pool's Raft group saturates from sending its changes to all of them before half of them saturate from
+     * its pushes. Following those changes also raises the cost of each request, so more front ends would ask for still more.
+     */
+    private static final int MIN_LARGE_ZONE_SIZE = 32;
+
     /** @param isStorageSlow whether most preferred front ends of the pool are slow, so that another would be no faster */
     record Selection(Peer peer, boolean isStorageSlow) {}
 
@@ -39,6 +45,9 @@ record PeerSelector(long ownSeed, int coreCount, List<Peer> peers) {
         }
         double neededCount = localCoreCount * (peers.size() + 1) / (MAX_POOL_SHARE * coreCount);
         int preferredCount = (int) Math.min(neededCount, candidates.size()) + 1;
+        if (isPush && candidates.size() >= MIN_LARGE_ZONE_SIZE) {
+            preferredCount = Math.min(preferredCount, candidates.size() / MIN_PUSH_CONCENTRATION);
+        }
         if (candidates.size() < MIN_CONCENTRATION
                 || (isPush ? MIN_PUSH_CONCENTRATION : MIN_CONCENTRATION) * preferredCount > candidates.size()) {
             return Optional.empty();

@@ -60,11 +60,22 @@ final class PeerSelectorTest {
     }
 
     @Test
-    void forwardsPushesUntilPoolNeedsHalfOfZone() {
+    void forwardsPushesUntilPoolNeedsHalfOfSmallZone() {
         isPush = true;
+        zone.subList(30, ZONE_SIZE).forEach(peer -> peer.recordFailure(0, "unreachable"));
 
-        assertThat(collectSelected(4.9 / ZONE_SIZE)).hasSize(20);
-        assertThat(collectSelected(5.1 / ZONE_SIZE)).containsExactly(zone.getFirst());
+        assertThat(collectSelected(3.7 / ZONE_SIZE)).hasSize(15);
+        assertThat(collectSelected(3.8 / ZONE_SIZE)).containsExactly(zone.getFirst());
+    }
+
+    @Test
+    void forwardsPushesToAtMostHalfOfLargeZone() {
+        isPush = true;
+        Set<Peer> half = collectSelected(4.9 / ZONE_SIZE);
+
+        assertThat(half).hasSize(20);
+        assertThat(collectSelected(5.1 / ZONE_SIZE)).isEqualTo(half);
+        assertThat(collectSelected(50.0 / ZONE_SIZE)).isEqualTo(half);
     }
 
     @Test
