@@ -45,7 +45,7 @@ The blames and clones were only 7 times the capacity. In the open loop, the heav
 - The dominant subject's pushes are paced to an eighth of the cores, in the CPU time of their own threads. That costs it two thirds of its rate, so it applies only for 10 s after another subject's request has
   succeeded. git's anonymous first request gets 401, and does not count. A controller on the process's whole CPU time was not built: a subject's clones would have stopped its own pushes.
 
-**On 2 cores, the goal of twice the idle p99 is met beside clones and an open loop of pushes, and missed beside blames and writers.** The likely cause is garbage collection. Pauses of 12 to 16 ms on average took 2% to 3% of the time beside
+**On 2 cores, the goal of twice the idle p99 is met beside clones and an open loop of pushes, and missed beside blames and writers.** Garbage collection is [a part of the cause](#what-the-slowest-polls-wait-for). Pauses of 12 to 16 ms on average took 2% to 3% of the time beside
 blames and compactions, and so exceed the slowest 1%. With pacing, where they took under 1%, the p99 was 10 to 19 ms, with one exception of 39. ZGC, in one run on a busy machine, had no pauses but took a quarter of a core, and the same p99: 56 ms against 53.
 
 **Four cores** missed it everywhere, in one run on a busy machine where the two clients shared a core. The p99 was 5.5 ms when idle, 20 beside 1,000 blames a second, 19 beside 400 clones a second,
@@ -54,6 +54,21 @@ blames and compactions, and so exceed the slowest 1%. With pacing, where they to
 **Stopping it.** Chromium showed a subject that flooded one front end on another's status page 7 s after the flood began. After one call to that other front end, its requests got 429 within 2 s.
 
 **One address.** No subject is known before a handshake, and 7,000 a second exceed the event loop. So a flood from the others' address, as behind a TCP load balancer, still closes their connections.
+
+## What the slowest polls wait for
+
+I had guessed that collections alone cause the miss. To check, each poll's interval was compared with the front end's GC log, and with a real-time thread on each core that recorded when the hypervisor withheld it.
+The set-up was as above, on a virtual machine of 8 cores, at b2a098fa, with 3,000 to 4,000 polls per row, in one run each. The idle p99 was 6.3 and 6.1 ms.
+
+| Beside | Pauses, of the time | p99 of all polls, ms | Without those that met a pause | Also without those that met the hypervisor |
+| --- | --- | --- | --- | --- |
+| 600 blames a second, 10 times the capacity | 1.1% | 20 | 16 | 14 |
+| The same with `MaxTenuringThreshold=1` | 1.2% | 45 | 18 | 17 |
+| 256 writers | 2.4% | 54 | 33 | 33 |
+| The same with `MaxTenuringThreshold=1` | 2.0% | 50 | 20 | 20 |
+
+**The guess was half wrong.** Polls that met a pause were 10 to 29 of the slowest 30 to 40, but the others alone still miss the goal of 12.6 ms. With a young generation of 20 GiB, and so no collection at all, the p90 beside blames stayed at 8 to 10 ms.
+The slowest polls lose about half of their time in the connection and its handshake, before any priority of the product applies. The option gains nothing that these runs can show.
 
 ## Overload
 
@@ -77,8 +92,8 @@ With 25 pushes and 25 fetches a second through five other front ends, pausing th
 
 ## Next steps
 
-1. Shorten the young collections. `-XX:MaxTenuringThreshold=1` cut their time beside blames from 409 to 304 ms in one run. Its cost under overload, where requests outlive a collection, was not measured.
-2. Allocate less in blames and in the delta search.
+1. Keep a core free of the heavy subject's work. Shorter collections alone [would not meet the goal](#what-the-slowest-polls-wait-for).
+2. Allocate less in blames and in the delta search. Blames allocate 1.2 GB a second, a third of it in `LineInterner`.
 3. Let a compaction sleep while a subject is crowded out. That halved the p90 together with the first step, but would delay every pool's maintenance for as long as one subject dominates.
 4. Read the client's address from the PROXY protocol, so that addresses take turns behind a TCP load balancer.
 5. A light subject's own pushes and clones beside a flood were not measured, nor were API commits as the flood. SSH pushes are paced by the same code, untested.
