@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,9 +165,16 @@ public final class Lease implements AutoCloseable {
 
     /** Throws {@link UnavailableException} after {@link #ACQUISITION_TIMEOUT}, or once the request is cancelled. */
     static Lease acquire(PoolMetadata metadata, StoreRuntime runtime, PoolId pool, Kind kind) {
+        return acquire(metadata, runtime, pool, kind, () -> true);
+    }
+
+    /** Polls the table only while {@code shouldPoll} returns true. */
+    static Lease acquire(
+            PoolMetadata metadata, StoreRuntime runtime, PoolId pool, Kind kind, BooleanSupplier shouldPoll) {
         long startNanos = runtime.getMonotonicNanos();
         while (runtime.getMonotonicNanos() - startNanos < ACQUISITION_TIMEOUT.toNanos()) {
-            Optional<Lease> lease = tryAcquire(metadata, runtime, pool, kind);
+            Optional<Lease> lease =
+                    shouldPoll.getAsBoolean() ? tryAcquire(metadata, runtime, pool, kind) : Optional.empty();
             if (lease.isPresent()) {
                 return lease.get();
             }

@@ -53,6 +53,7 @@ public final class Maintenance {
     private final OverlayMerger overlayMerger;
     private final Compactor compactor;
     private final HistoryRetention retention;
+    private final MajorLeaseQueue leaseQueue;
     private final Set<PoolId> collectingPools = ConcurrentHashMap.newKeySet();
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
@@ -72,6 +73,7 @@ public final class Maintenance {
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
         retention = new HistoryRetention(services, options.retentionPeriod());
+        leaseQueue = new MajorLeaseQueue(services.metadata(), runtime);
         overlayMerger = new OverlayMerger(services, tasks, options.isMaintenanceAutomatic());
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
         compactor = new Compactor(
@@ -136,13 +138,14 @@ public final class Maintenance {
         }
     }
 
-    /** Runs the GC and compaction among {@code requested}, after any running maintenance of the pool. */
-    public MaintenanceReport runTasks(PoolId pool, Set<MaintenanceTask> requested, ProgressListener progress) {
+    /** Runs the GC and compaction among {@code requested}, after any running maintenance of the pool, and {@code afterCompaction} under their lease. */
+    public MaintenanceReport runTasks(
+            PoolId pool, Set<MaintenanceTask> requested, ProgressListener progress, Runnable afterCompaction) {
         PoolMaintenance maintenance = createPoolMaintenance(pool);
         boolean shouldCollect = requested.contains(MaintenanceTask.GC);
         boolean shouldCompact = requested.contains(MaintenanceTask.COMPACT);
 
-        long removedCount = maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
+        long removedCount = maintenance.runOnRequest(shouldCollect, shouldCompact, progress, afterCompaction);
         return new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
     }
 
@@ -153,7 +156,7 @@ public final class Maintenance {
 
     /** Runs {@code task} under the lease for major work on {@code pool}. */
     public void runWithLease(PoolId pool, Runnable task) {
-        try (var _ = Lease.acquire(services.metadata(), runtime, pool, Lease.Kind.MAJOR)) {
+        try (var _ = leaseQueue.acquire(pool)) {
             task.run();
         }
     }
@@ -189,7 +192,7 @@ public final class Maintenance {
     }
 
     public PoolMaintenance createPoolMaintenance(PoolId pool) {
-        return new PoolMaintenance(services, runtime, pool, compactor, retention);
+        return new PoolMaintenance(services, runtime, pool, compactor, retention, leaseQueue);
     }
 
     public HistoryRetention getRetention() {

@@ -24,7 +24,12 @@ import org.slf4j.LoggerFactory;
 
 /** Runs compaction and GC on one pool, under its leases. Thread-safe. */
 public record PoolMaintenance(
-        StoreServices services, StoreRuntime runtime, PoolId poolId, Compactor compactor, HistoryRetention retention) {
+        StoreServices services,
+        StoreRuntime runtime,
+        PoolId poolId,
+        Compactor compactor,
+        HistoryRetention retention,
+        MajorLeaseQueue leaseQueue) {
     private static final Logger LOG = LoggerFactory.getLogger(PoolMaintenance.class);
     private static final double AUTOMATIC_GARBAGE_FRACTION = 0.1;
 
@@ -85,6 +90,12 @@ public record PoolMaintenance(
 
     /** Returns the number of objects that GC removed, which include those that only a retained source reached. */
     public int runOnRequest(boolean shouldCollect, boolean shouldCompact, ProgressListener progress) {
+        return runOnRequest(shouldCollect, shouldCompact, progress, () -> {});
+    }
+
+    /** Runs {@code afterCompaction} under the same lease, if {@code shouldCompact}. */
+    int runOnRequest(
+            boolean shouldCollect, boolean shouldCompact, ProgressListener progress, Runnable afterCompaction) {
         if (!shouldCollect && !shouldCompact) {
             return 0;
         }
@@ -100,13 +111,16 @@ public record PoolMaintenance(
                 PoolTransaction.run(runtime, "GC", _ -> finishCollection(lease, Mode.ERASE, progress));
             }
             compactor.deletions().add(readPool().getSnapshot(), StaticPackCell.listStaleKeys(services, poolId));
+            if (shouldCompact) {
+                afterCompaction.run();
+            }
             return removedCount;
         }
     }
 
     /** Waits until no other GC, detach or large compaction of the pool is running. */
     public Lease acquireMajorLease() {
-        return Lease.acquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR);
+        return leaseQueue.acquire(poolId);
     }
 
     private int collectGarbage(boolean isRequested) {

@@ -433,9 +433,9 @@ public final class TableRepositoryStore implements RepositoryStore {
         }
         try {
             MaintenanceReport report = runTasks(resolved, tasks, progress);
-            if (tasks.contains(MaintenanceTask.COMPACT)) {
-                staticPacks.buildOnRequest(
-                        () -> names.findState(name, resolved.state().getId()));
+            if (tasks.contains(MaintenanceTask.COMPACT) && tasks.contains(MaintenanceTask.VERIFY)) {
+                findMemberId(resolved)
+                        .ifPresent(id -> maintenance.runWithLease(id.pool(), () -> staticPacks.buildOnRequest(id)));
             }
             return report;
         } catch (PushTooLargeException e) {
@@ -461,7 +461,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                                 .readIds()
                                 .findAny()
                                 .isPresent()) {
-                    maintenance.runTasks(oldPool, Set.of(MaintenanceTask.GC), progress);
+                    maintenance.runTasks(oldPool, Set.of(MaintenanceTask.GC), progress, () -> {});
                 }
             });
         }
@@ -470,7 +470,18 @@ public final class TableRepositoryStore implements RepositoryStore {
                 _ -> resolveAgain(resolved).state().getId().pool(),
                 current -> tasks.contains(MaintenanceTask.VERIFY)
                         ? recovery.verifyPool(current, tasks, progress)
-                        : maintenance.runTasks(current, tasks, progress));
+                        : maintenance.runTasks(
+                                current,
+                                tasks,
+                                progress,
+                                () -> findMemberId(resolved)
+                                        .filter(id -> id.pool().equals(current))
+                                        .ifPresent(staticPacks::buildOnRequest)));
+    }
+
+    private Optional<MemberId> findMemberId(NameRegistry.ResolvedName resolved) {
+        return names.findState(resolved.reservation().name(), resolved.state().getId())
+                .map(RepositoryState::getId);
     }
 
     /** If another repository has taken the name, the name was unused at some instant of the request. */

@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -90,26 +89,25 @@ public final class StaticPacks {
                 .findAny();
     }
 
-    /** Builds the packs of the repository that {@code stateReader} finds. Those of upstream come first, so that forks share them. */
-    public void buildOnRequest(Supplier<Optional<RepositoryState>> stateReader) {
-        if (!services.metadata().isEnabled(ClusterVersion.V4)) {
+    /**
+     * Builds the packs of {@code id}, unless it has left its pool. Those of upstream come first, so that forks share them. The caller holds
+     * the major lease of the pool.
+     */
+    public void buildOnRequest(MemberId id) {
+        if (!services.metadata().isEnabled(ClusterVersion.V4)
+                || readMember(id).filter(this::mayHavePacks).isEmpty()) {
             return;
         }
-        stateReader.get().filter(this::mayHavePacks).ifPresent(state -> {
-            PoolId pool = state.getId().pool();
-            maintenance.runWithLease(
-                    pool,
-                    () -> new Backoff(services.runtime(), "the static pack")
-                            .runWhileStale(() -> Stream.concat(
-                                            new PoolMembers(services, pool)
-                                                            .findOldest()
-                                                            .filter(upstream -> !upstream.getId()
-                                                                    .equals(state.getId()))
-                                                            .stream(),
-                                            readMember(state.getId()).stream())
-                                    .forEach(member -> createBuilder(member, /* isRequested= */ true)
-                                            .buildPacks())));
-        });
+        new Backoff(services.runtime(), "the static pack")
+                .runWhileStale(() -> Stream.concat(
+                                new PoolMembers(services, id.pool())
+                                                .findOldest()
+                                                .filter(upstream ->
+                                                        !upstream.getId().equals(id))
+                                                .stream(),
+                                readMember(id).stream())
+                        .forEach(member ->
+                                createBuilder(member, /* isRequested= */ true).buildPacks()));
     }
 
     private static boolean isFullClone(FetchRequest request) {

@@ -109,6 +109,27 @@ class LeaseTest {
     }
 
     @Test
+    void laterRequestDoesNotOvertakeAWaiterForItsPool() {
+        MajorLeaseQueue queue = new MajorLeaseQueue(metadata, runtime);
+        Lease holder = queue.acquire(POOL);
+        RequestContext laterRequest = new RequestContext(
+                runtime.getMemory(), /* maxRequestBytes= */ 0, Runnable::run, () -> runtime.epochMillis >= 1_000);
+        runtime.timeoutListener = () -> {
+            runtime.timeoutListener = () -> {};
+            holder.close();
+            queue.acquire(new PoolId(2)).close();
+            assertThatThrownBy(() -> laterRequest.runRequest(() -> queue.acquire(POOL)))
+                    .hasMessage("the request was cancelled");
+        };
+
+        queue.acquire(POOL).close();
+        // The cancelled request has left the queue.
+        queue.acquire(POOL).close();
+
+        assertThat(runtime.epochMillis).isEqualTo(1_000);
+    }
+
+    @Test
     void formerHolderDoesNotReleaseTheLeaseOfItsSuccessor() {
         Lease expired = tryAcquireMajor().orElseThrow();
         runtime.epochMillis = DURATION_MILLIS;

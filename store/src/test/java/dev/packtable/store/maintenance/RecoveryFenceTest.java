@@ -70,7 +70,8 @@ class RecoveryFenceTest {
                         services.runtime(),
                         fixture.getMemberId(UPSTREAM).pool(),
                         compactor,
-                        TestMaintenance.createRetention(services))
+                        TestMaintenance.createRetention(services),
+                        new MajorLeaseQueue(services.metadata(), services.runtime()))
                 .runOnRequest(/* shouldCollect= */ false, /* shouldCompact= */ true, ProgressListener.NONE);
 
         assertDeletionIsFenced(recovery, () -> deferredTasks.forEach(Runnable::run));

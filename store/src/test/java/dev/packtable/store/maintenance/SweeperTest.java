@@ -215,7 +215,8 @@ class SweeperTest {
                         runtime,
                         pool,
                         new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions),
-                        TestMaintenance.createRetention(services))
+                        TestMaintenance.createRetention(services),
+                        new MajorLeaseQueue(services.metadata(), services.runtime()))
                 .collectIfDue();
         TestMaintenance.sweepTwice(fixture);
         assertThat(fixture.chunks.getValues()).isEmpty();

@@ -38,7 +38,8 @@ public final class TestMaintenance {
                 runtime,
                 pool,
                 new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions),
-                createRetention(services));
+                createRetention(services),
+                new MajorLeaseQueue(services.metadata(), runtime));
     }
 
     public static void compactWhileDue(StoreFixture fixture) {

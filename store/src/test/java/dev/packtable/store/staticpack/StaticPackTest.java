@@ -14,8 +14,10 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
+import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.ObjectId;
+import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -41,6 +43,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +85,28 @@ final class StaticPackTest {
 
         assertThat(assertCloneIsExact(UPSTREAM, tip).remainderPlanner().get().getObjectCount())
                 .isPositive();
+    }
+
+    @Test
+    void compactTakesTheMajorLeaseOnce() throws IOException {
+        var metadata = fixture.createServices().metadata();
+        var pool = fixture.getMemberId(UPSTREAM).pool();
+        Set<Long> leaseRanks = ConcurrentHashMap.newKeySet();
+        try (RepositoryStore store = fixture.createHookedStore(() -> metadata.read(pool, PoolCell.LEASE.createQuery())
+                .listAll()
+                .forEach(cell -> leaseRanks.add(PoolCell.LEASE.decode(cell).getMaxRank())))) {
+            store.runMaintenance(UPSTREAM, Set.of(COMPACT), ProgressListener.NONE);
+        }
+
+        assertThat(leaseRanks).hasSize(1);
+        assertCloneIsExact(UPSTREAM, tip);
+    }
+
+    @Test
+    void compactWithVerifyBuildsPack() throws IOException {
+        fixture.runMaintenance(UPSTREAM, COMPACT, MaintenanceTask.VERIFY);
+
+        assertCloneIsExact(UPSTREAM, tip);
     }
 
     @Test
