@@ -26,7 +26,9 @@ final class FeedConsumer {
     private static final int FINAL_EMPTY_PAGE_COUNT = 3;
 
     private String cursor = "";
-    private boolean isLastPageFull;
+
+    /** Also counts the events that {@link #readPage} does not record. */
+    private int lastPageEventCount;
 
     /** Records the next page, without the events of repositories whose changes the history lacks. */
     Response readPage(RecordingClient client, int pageSize) {
@@ -36,7 +38,7 @@ final class FeedConsumer {
             JsonNode page = JSON.readTree(new RestClient(client.getEndpoint()).sendRequest("GET", path, null));
             FeedEvent[] events = JSON.treeToValue(page.required("events"), FeedEvent[].class);
             cursor = page.required("next_cursor").asText();
-            isLastPageFull = events.length == pageSize;
+            lastPageEventCount = events.length;
             return Response.ofEvents(Stream.of(events)
                     .filter(event -> WorkloadState.isRecorded(event.repository()))
                     .toList());
@@ -46,8 +48,8 @@ final class FeedConsumer {
     /** Reads the feed to its end. No client may be changing a repository. */
     void drainFeed(Probes probes) throws IOException {
         for (int emptyPageCount = 0; emptyPageCount < FINAL_EMPTY_PAGE_COUNT; ) {
-            Response page = probes.sendUntilAnswered(client -> readPage(client, MAX_PAGE_SIZE));
-            emptyPageCount = page.events().isEmpty() && !isLastPageFull ? emptyPageCount + 1 : 0;
+            probes.sendUntilAnswered(client -> readPage(client, MAX_PAGE_SIZE));
+            emptyPageCount = lastPageEventCount == 0 ? emptyPageCount + 1 : 0;
         }
     }
 }
