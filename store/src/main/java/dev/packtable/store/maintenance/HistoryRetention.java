@@ -72,11 +72,12 @@ public record HistoryRetention(StoreServices services, Duration defaultPeriod) {
      */
     void markRetained(ObjectLoader loader, RoaringBitmap retained, long markedVersion) {
         PoolMembers members = new PoolMembers(services, loader.getPoolId());
+        long startVersion = loader.getManifest().getVersion();
         Set<MemberId> folded = new HashSet<>();
         members.readCells(PoolCell.UNFOLDED_LOSS)
                 .map(flag -> parseMember(loader.getPoolId(), flag))
                 .forEach(id -> {
-                    foldLosses(id, retained);
+                    foldLosses(id, retained, startVersion);
                     folded.add(id);
                 });
         members.readCells(PoolCell.RETENTION).forEach(cell -> {
@@ -88,7 +89,7 @@ public record HistoryRetention(StoreServices services, Duration defaultPeriod) {
                             || services.metadata().estimateTime().hasReached(getDueMillis(record))
                             || tryRead(() -> addObjects(loader, record, retained))
                                     .isEmpty())) {
-                foldLosses(id, retained);
+                foldLosses(id, retained, startVersion);
             }
         });
     }
@@ -100,17 +101,22 @@ public record HistoryRetention(StoreServices services, Duration defaultPeriod) {
 
     public void foldIfDue(MemberId id) {
         if (readCells(id).find(PoolCell.UNFOLDED_LOSS, id.member()).isPresent()) {
-            foldLosses(id, new RoaringBitmap());
+            foldLosses(id, new RoaringBitmap(), /* gcStartVersion= */ 0);
         }
     }
 
-    /** Brings the buckets of {@code id} up to date, and adds their objects and all that those reach to {@code retained}. */
-    private void foldLosses(MemberId id, RoaringBitmap retained) {
-        PoolTransaction.run(services.runtime(), "recording retained history", _ -> tryFold(id, retained));
+    /**
+     * Brings the buckets of {@code id} up to date, and adds their objects and all that those reach to {@code retained}.
+     *
+     * @param gcStartVersion the version of the pool whose objects the calling GC can remove
+     */
+    private void foldLosses(MemberId id, RoaringBitmap retained, long gcStartVersion) {
+        PoolTransaction.run(
+                services.runtime(), "recording retained history", _ -> tryFold(id, retained, gcStartVersion));
     }
 
     /** The cell is read before the state, so that it is never ahead of that. */
-    private boolean tryFold(MemberId id, RoaringBitmap retained) {
+    private boolean tryFold(MemberId id, RoaringBitmap retained, long gcStartVersion) {
         PoolCells read = readCells(id);
         VersionedCell cell = read.find(PoolCell.RETENTION, id.member()).orElse(null);
         RepositoryState state = RepositoryState.readWithDeleted(services, id).orElse(null);
@@ -129,11 +135,11 @@ public record HistoryRetention(StoreServices services, Duration defaultPeriod) {
                             .require(Condition.requireAbsent(PoolCell.RETENTION.getKey(id.member())))
                             .add(PoolCell.RETENTION.createPut(RetentionRecord.getDefaultInstance(), id.member()))
                             .tryCommit()
-                    && tryFold(id, retained);
+                    && tryFold(id, retained, gcStartVersion);
         }
         StorageTime time = services.metadata().readTime();
-        RetentionRecord next =
-                new RetentionBuckets(services, state, time, periodMillis).advance(PoolCell.RETENTION.decode(cell));
+        RetentionRecord previous = PoolCell.RETENTION.decode(cell);
+        RetentionRecord next = new RetentionBuckets(services, state, time, periodMillis).advance(previous);
         if (periodMillis > 0 && IndexRebuild.isDue(services.index(), state.getLoader())) {
             IndexRebuild.rebuildIndex(services, state.getLoader());
             return false;
@@ -142,6 +148,13 @@ public record HistoryRetention(StoreServices services, Duration defaultPeriod) {
                 .require(Condition.requireUnchanged(cell))
                 .add(PoolCell.RETENTION.createPut(next, id.member()))
                 .add(createFlagDeletion(state));
+        // A GC that has outlasted its lease can expire a bucket whose objects it does not know, and no timer would
+        // collect those.
+        if (cell.version() > gcStartVersion
+                && previous.getBucketsCount() > 0
+                && time.hasReached(getDueMillis(previous))) {
+            write.add(PoolCell.GARBAGE.createPut(ByteString.EMPTY));
+        }
         if (next.getBucketsCount() > 0) {
             services.runtime().recordPath(RarePath.HISTORY_RETAINED);
             write.add(QueueCells.createTimer(getDueMillis(next), id));

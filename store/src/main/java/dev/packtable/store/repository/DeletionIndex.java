@@ -66,12 +66,11 @@ record DeletionIndex(StoreServices services, MetadataTable metadata, IdRegistry 
     Stream<RepositoryState> streamDeleted(String prefix, String after, int pageSize, Predicate<Deletion> isSelected) {
         return NamePartitions.selectRange(prefix, after).stream()
                 .flatMap(range -> PARTITIONS.readPages(services.runtime(), metadata, range, pageSize))
-                .map(page -> page.stream()
-                        .map(DeletionIndex::parsePointer)
-                        .filter(pointer -> isSelected.test(pointer.getDeletion()))
-                        .toList())
-                .flatMap(pointers -> Parallel.map(services.runtime(), pointers, this::findDeleted).stream())
-                .flatMap(Optional::stream);
+                .flatMap(page ->
+                        Parallel.map(services.runtime(), page, cell -> findDeleted(parsePointer(cell))).stream())
+                .flatMap(Optional::stream)
+                // The pointer can have the times of a concurrent deletion that lost the race.
+                .filter(state -> isSelected.test(state.getRecord().getDeletion()));
     }
 
     private Optional<RepositoryState> findDeleted(DeletionPointer pointer) {

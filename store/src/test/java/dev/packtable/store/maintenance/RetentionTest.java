@@ -29,15 +29,20 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.QueueCells;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.StorageTime;
+import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
@@ -71,6 +76,14 @@ class RetentionTest {
         final AtomicInteger maxQueryCellCount = new AtomicInteger();
         final AtomicInteger queryCount = new AtomicInteger();
         Consumer<KeyRange> scanListener = _ -> {};
+        Consumer<ByteString> writeListener = _ -> {};
+
+        @Override
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized") // the listener writes on other threads
+        public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+            writeListener.accept(partition);
+            return super.write(partition, conditions, mutations);
+        }
 
         @Override
         @SuppressWarnings("UnsynchronizedOverridesSynchronized") // the listener reads on other threads
@@ -480,6 +493,40 @@ class RetentionTest {
         assertThat(report.removedObjectCount()).isEqualTo(OBJECTS_PER_COMMIT);
         assertThat(table.maxQueryCellCount.get()).isLessThanOrEqualTo(81);
         assertThat(table.queryCount.get()).as("a deleted fork has five ranges").isLessThan(3 * forkCount);
+    }
+
+    @Test
+    void lossIsFreedAfterAGcFromBeforeItsPushHasExpiredIt() throws IOException {
+        StoreServices others = new StoreFixture(directory).createServices();
+        StoreServices services =
+                StoreServices.create(tables, runtime, others.caches(), others.scratch(), others.hasher());
+        PoolId pool = new PoolId(store.open(UPSTREAM).getVersion().poolId());
+        GarbageCollector pausedGc = new GarbageCollector(
+                services, services.readPoolOrThrow(pool).loader(), new HistoryRetention(services, RETENTION_PERIOD));
+        dropCommit(UPSTREAM, "lost");
+        runtime.advanceClock(Duration.ofHours(1));
+        frontendLeadMillis = -RETENTION_PERIOD.toMillis();
+
+        assertThat(pausedGc.collect(/* isRequested= */ false)).isZero();
+        runtime.advanceClock(Duration.ofHours(1));
+
+        assertThat(getObjectCount(UPSTREAM)).isEqualTo(OBJECTS_PER_COMMIT);
+    }
+
+    @Test
+    void deletionThatLosesARaceDoesNotShortenTheListing() {
+        table.writeListener = partition -> {
+            if (partition.toStringUtf8().startsWith("deleted_repository/")) {
+                table.writeListener = _ -> {};
+                runtime.advanceClock(Duration.ofHours(2));
+                store.delete(FORK);
+            }
+        };
+        assertThatThrownBy(() -> store.delete(FORK)).isInstanceOf(RepositoryNotFoundException.class);
+
+        runtime.advanceClock(RETENTION_PERIOD.minusHours(1));
+
+        assertThat(listDeletedNames()).containsExactly(FORK);
     }
 
     @Test
