@@ -326,6 +326,9 @@ record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue dele
         }
         Set<SegmentEntry> inputSet = Set.copyOf(inputs);
         RoaringBitmap droppable = RoaringBitmap.and(served, loader.getDead());
+        if (!droppable.isEmpty()) {
+            loader.loadSegments(loader.getManifest().getSegments());
+        }
         for (SegmentEntry other : loader.getManifest().getSegments()) {
             if (!droppable.isEmpty() && !inputSet.contains(other)) {
                 droppable.andNot(loader.getSegment(other).getExternalBases());

@@ -147,18 +147,21 @@ public record PoolMaintenance(
      */
     private boolean finishCollection(Lease lease, Mode mode, ProgressListener progress) {
         double minFraction = mode == Mode.ERASE ? 0 : AUTOMATIC_GARBAGE_FRACTION;
+        ObjectLoader initial = readPool();
         // A push during the GC can have a delta base that has died since.
         List<SegmentEntry> entries =
-                mode == Mode.ERASE ? readPool().getManifest().getSegments() : lease.listClaimedSegments(readPool());
+                mode == Mode.ERASE ? initial.getManifest().getSegments() : lease.listClaimedSegments(initial);
+        initial.loadSegments(entries);
         for (SegmentEntry entry : entries.reversed()) {
-            ObjectLoader loader = readPool();
-            Segment segment = loader.getSegment(entry);
+            Segment segment = initial.getSegment(entry);
             int deadCount = RoaringBitmap.andCardinality(
-                    loader.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
-            if (deadCount > minFraction * entry.record().getObjectCount()
-                    && !(loader.getManifest().getSegments().contains(entry)
-                            && compactor.compact(loader, List.of(entry), mode, progress))) {
-                return false;
+                    initial.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
+            if (deadCount > minFraction * entry.record().getObjectCount()) {
+                ObjectLoader loader = readPool();
+                if (!loader.getManifest().getSegments().contains(entry)
+                        || !compactor.compact(loader, List.of(entry), mode, progress)) {
+                    return false;
+                }
             }
         }
         Mutation clearFlag = new Mutation.Delete(PoolCell.GARBAGE.getRange(), lease.getStartVersion());

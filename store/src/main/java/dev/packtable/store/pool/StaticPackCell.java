@@ -6,6 +6,7 @@ import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.proto.StaticPackIndex;
 import dev.packtable.store.proto.StaticPackRecord;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.Condition;
@@ -38,10 +39,12 @@ public record StaticPackCell(PoolId pool, ByteString key, long version, StaticPa
     /** Returns the chunks of the packs that are no longer current. They can hold re-encoded copies of dead objects. */
     public static List<CellKey> listStaleKeys(StoreServices services, PoolId pool) {
         PoolRead read = services.readPoolOrThrow(pool, PoolCell.STATIC_PACK.createQuery());
-        return read.cells().list(PoolCell.STATIC_PACK).stream()
+        List<StaticPackCell> staleCells = read.cells().list(PoolCell.STATIC_PACK).stream()
                 .map(cell -> parse(pool, cell))
                 .filter(cell -> !cell.isCurrent(read.loader().getManifest()))
-                .flatMap(cell -> cell.listKeys(services.chunks()).stream())
+                .toList();
+        return Parallel.map(services.runtime(), staleCells, cell -> cell.listKeys(services.chunks())).stream()
+                .flatMap(List::stream)
                 .toList();
     }
 
