@@ -86,6 +86,9 @@ public final class ObjectLoader implements DeltaSource {
     /** The tables of larger local indexes would not stay in their cache. */
     private static final int CACHE_BYTES_PER_TIP_INDEX_BYTE = 8;
 
+    /** The tables of recent segments take 2% of their cache. With four times that, a busy pool keeps evicting them. */
+    private static final int CACHE_BYTES_PER_RECENT_INDEX_BYTE = 256;
+
     private final StoreServices services;
     private final PoolSnapshot snapshot;
     private final SegmentMap segments;
@@ -443,6 +446,7 @@ public final class ObjectLoader implements DeltaSource {
                     services.chunks(),
                     services.caches().derived(),
                     maxBytes,
+                    services.caches().heapBytes() / CACHE_BYTES_PER_RECENT_INDEX_BYTE,
                     scope);
         });
         return tips;

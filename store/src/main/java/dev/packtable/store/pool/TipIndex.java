@@ -51,6 +51,10 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
      * Covers the loaded segments among {@code entries} whose local indexes fit {@code maxBytes}, or else those of their trees, with
      * at most one round trip. A process that has the tip tree reads none of a segment with several layout groups, which has
      * mostly the objects of other members.
+     *
+     * <p>Cached tables do not count towards {@code maxBytes}. So once the table of the oldest segment is cached, the newer segments
+     * without a tip tree are covered only up to {@code maxRecentBytes} in total, cached or not, the newest first. Otherwise the tables
+     * of a busy pool would outgrow the cache, and each call would build them again. See journal/busy-repository-at-full-size.md.
      */
     static TipIndex load(
             List<SegmentEntry> entries,
@@ -58,6 +62,7 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
             ChunkStore chunks,
             SharedCache cache,
             long maxBytes,
+            long maxRecentBytes,
             Scope scope) {
         Map<SegmentEntry, Segment> headers = new LinkedHashMap<>();
         for (SegmentEntry entry : entries.reversed()) {
@@ -73,9 +78,17 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
         List<TableKey> keys = new ArrayList<>();
         long remainingBytes = maxBytes;
         boolean isTipTreeNew = false;
+        long remainingRecentBytes =
+                !entries.isEmpty() && isTableCached(entries.getFirst(), cache) ? maxRecentBytes : Long.MAX_VALUE;
 
         for (SegmentEntry entry : candidates) {
             Segment segment = requireNonNull(headers.get(entry));
+            if (!segment.hasTipTree() && !entry.equals(entries.getFirst())) {
+                if (segment.getLocalIndexBytes() > remainingRecentBytes) {
+                    continue;
+                }
+                remainingRecentBytes -= segment.getLocalIndexBytes();
+            }
             for (TableKey key : List.of(
                     new TableKey(entry, /* isTreesOnly= */ false), new TableKey(entry, /* isTreesOnly= */ true))) {
                 if (cache.contains(key)) {
@@ -157,6 +170,11 @@ record TipIndex(Map<SegmentEntry, LocalIndexTable> tables) {
             }
         }
         return addresses;
+    }
+
+    private static boolean isTableCached(SegmentEntry entry, SharedCache cache) {
+        return cache.contains(new TableKey(entry, /* isTreesOnly= */ false))
+                || cache.contains(new TableKey(entry, /* isTreesOnly= */ true));
     }
 
     private static List<LocalIndexTable> readTables(

@@ -44,6 +44,7 @@ public final class Segment {
     private final ByteString externalBases;
     private final ByteString crossChunkBases;
     private final List<DataChunkAddress> dataChunks;
+    private final long localIndexBytes;
     private final IntList tipTreeChunkIndexes;
     private final BitSet chunksWithTrees = new BitSet();
     private final PageDirectory locator;
@@ -65,6 +66,8 @@ public final class Segment {
         dataChunks = header.getDataChunksList().stream()
                 .map(chunk -> DataChunkAddress.of(writeId, chunk, header.getTrailingChunk()))
                 .toList();
+        localIndexBytes =
+                dataChunks.stream().mapToLong(chunk -> chunk.index().size()).sum();
         tipTreeChunkIndexes = IntArrayList.toList(IntStream.range(0, dataChunks.size())
                 .filter(i -> header.getDataChunks(i).getHasTipTreeObjects()));
         IntStream.range(0, dataChunks.size())
@@ -170,6 +173,11 @@ public final class Segment {
 
     public List<ChunkAddress> listLocalIndexes() {
         return dataChunks.stream().map(DataChunkAddress::index).toList();
+    }
+
+    /** Returns the total size of {@link #listLocalIndexes}. */
+    public long getLocalIndexBytes() {
+        return localIndexBytes;
     }
 
     /** Returns the page that {@link #locate} reads for {@code number}. */
