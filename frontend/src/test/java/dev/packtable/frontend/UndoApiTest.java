@@ -208,6 +208,29 @@ final class UndoApiTest extends FrontendTestBase {
     }
 
     @Test
+    void detachWithGcEndsOnlyTheRetentionOfTheDetachedRepository() throws Exception {
+        updateRef(ADMIN_TOKEN, "main", baseId, lostId, "restore").assertStatus(200);
+        for (String name : List.of("user/detached", "user/deleted")) {
+            frontend.callApi("POST", "/repositories", "{'name':'" + name + "','fork_of':'acme/app'}")
+                    .assertStatus(201);
+        }
+        deleteRepository("user/deleted");
+        String detached = "/repositories/user/detached";
+        String update = "{'updates':[{'name':'refs/heads/main','old_id':'%s','new_id':'%s','%s':true}]}";
+        frontend.callApi("POST", detached + "/-/refs", update.formatted(lostId, baseId, "force"))
+                .assertStatus(200);
+        updateRef(ADMIN_TOKEN, "main", lostId, baseId, "force").assertStatus(200);
+
+        frontend.callApi("POST", detached + "/-/maintenance", "{'tasks':['detach','gc']}")
+                .assertStatus(200);
+
+        assertThat(listDeleted(ADMIN_TOKEN, "")).containsExactly("user/deleted");
+        updateRef(ADMIN_TOKEN, "main", baseId, lostId, "restore").assertStatus(200);
+        frontend.callApi("POST", detached + "/-/refs", update.formatted(baseId, lostId, "restore"))
+                .assertStatus(409);
+    }
+
+    @Test
     void forkInheritsNoLifetimeAndNullResetsIt() throws Exception {
         frontend.callApi("PATCH", APP, "{'expires_at':'2999-01-01T00:00:00Z','retention_seconds':0}")
                 .assertStatus(200);

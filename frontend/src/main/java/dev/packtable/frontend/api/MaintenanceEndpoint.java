@@ -93,6 +93,8 @@ final class MaintenanceEndpoint {
         if (tasks == null || tasks.isEmpty()) {
             throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
         }
+        // A detach precedes the GC, so the members of the pool that it leaves are outside the scope of that GC.
+        boolean endsPoolRetention = call.grant().isClusterAdmin() && !tasks.contains(MaintenanceTask.DETACH);
         call.permit().acquireSlot(Workload.MAINTENANCE);
         Function<ProgressListener, ReportJson> maintenance = progress -> {
             AtomicReference<String> poolId = new AtomicReference<>();
@@ -101,7 +103,7 @@ final class MaintenanceEndpoint {
                     permissionCheck.andThen(repository ->
                             poolId.set(repository.getPoolStatistics().id())),
                     tasks,
-                    /* endsPoolRetention= */ call.grant().isClusterAdmin(),
+                    endsPoolRetention,
                     call.grant().isClusterAdmin() ? progress : ProgressListener.NONE);
             return ReportJson.from(poolId.get(), report, call.grant(), name -> isInScope(call, name));
         };
