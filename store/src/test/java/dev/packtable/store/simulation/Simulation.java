@@ -46,6 +46,10 @@ final class Simulation {
     private static final long OFF_HEAP_CACHE_BYTES = 1 << 30;
     private static final long CACHE_BYTES = 256 << 20;
     private static final int MAX_ATTEMPT_COUNT = 30;
+
+    /** A sweep interval after which this many fewer chunks are stored than after any earlier one is no failed attempt. */
+    private static final int MIN_BACKLOG_DELETION_COUNT = 100;
+
     static final int MAX_RETENTION_SECONDS = 90;
 
     private record Frontend(SimulatedProcess process, RepositoryStore store, StoreCaches caches) {}
@@ -253,10 +257,17 @@ final class Simulation {
         restartCrashedFrontends();
         scheduler.sleep(focus == Focus.UNDO ? Duration.ofSeconds(MAX_RETENTION_SECONDS) : options.retentionPeriod());
         Optional<String> garbage = checker.findGarbage();
-        for (int attemptCount = 1; garbage.isPresent(); attemptCount++) {
+        int minChunkCount = checker.countChunks();
+        for (int attemptCount = 1; garbage.isPresent(); ) {
             checkInvariant(attemptCount < MAX_ATTEMPT_COUNT, "automatic maintenance never removes %s", garbage.get());
             scheduler.sleep(options.sweepInterval().plus(options.gracePeriod()));
             garbage = checker.findGarbage();
+            // With batches of a few keys, one pass over a backlog can take many sweep intervals.
+            int chunkCount = checker.countChunks();
+            if (chunkCount > minChunkCount - MIN_BACKLOG_DELETION_COUNT) {
+                attemptCount++;
+            }
+            minChunkCount = Math.min(minChunkCount, chunkCount);
         }
     }
 

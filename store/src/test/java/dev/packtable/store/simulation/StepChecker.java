@@ -103,6 +103,10 @@ final class StepChecker {
                 .findFirst();
     }
 
+    int countChunks() {
+        return chunks.scanKeys(KeyRange.ALL, null, Integer.MAX_VALUE).size();
+    }
+
     /** Returns whether anything but {@code operation} has written to {@code pool} since that started. */
     boolean hasCompetingWrite(Operation operation, PoolId pool) {
         return poolWrites.reversed().stream()
