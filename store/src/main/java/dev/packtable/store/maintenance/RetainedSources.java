@@ -47,7 +47,19 @@ public record RetainedSources(StoreServices services) {
         new PoolMembers(services, pool)
                 .readAllWithRetainedSources()
                 .filter(RepositoryState::hasMoved)
-                .forEach(this::tryDiscard);
+                .forEach(this::discardSource);
+    }
+
+    /** The sweep rewrites the record of {@code pointer} when it cancels another detach of that member. */
+    private void discardSource(RepositoryState pointer) {
+        PoolTransaction.run(
+                services.runtime(),
+                "discarding the source of a detach",
+                transaction -> (transaction.isRetry()
+                                ? RepositoryState.read(services, pointer.getId())
+                                : Optional.of(pointer))
+                        .filter(current -> current.getRecord().hasRetainedSource() && !wasRecovered(current)).stream()
+                                .allMatch(RepositoryState::tryDiscardRetainedSource));
     }
 
     /** After a recovery, only salvage can tell whether the source is needed. */

@@ -14,6 +14,7 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.StoreFixture;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -180,6 +182,29 @@ class RetainedSourceTest {
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
 
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void gcOnRequestRemovesSourceWhoseRecordIsRewrittenAtAnyTableCall() throws IOException {
+        AtomicInteger callCount = new AtomicInteger(1);
+        for (int callIndex = 0; callIndex < callCount.getAndSet(0); callIndex++) {
+            createFork();
+            detachWithoutMetadataReplica();
+            int rewriteCallIndex = callIndex;
+            try (RepositoryStore store = fixture.createHookedStore(() -> {
+                if (callCount.getAndIncrement() == rewriteCallIndex) {
+                    RepositoryState.read(fixture.createServices(), sourceId)
+                            .ifPresent(pointer -> assertThat(
+                                            pointer.replaceRecord(pointer.startWrite(), pointer.getRecord())
+                                                    .tryCommit())
+                                    .isTrue());
+                }
+            })) {
+                store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.GC), ProgressListener.NONE);
+            }
+
+            assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+        }
     }
 
     @Test
