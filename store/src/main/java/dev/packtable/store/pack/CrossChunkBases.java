@@ -33,19 +33,20 @@ record CrossChunkBases(StoreRuntime runtime, ChunkStore chunkStore, ObjectLoader
         if (!runtime.exceeds(Threshold.UNFILTERED_OFFSET_COUNT, selected.getCardinality())) {
             return selected;
         }
+        // A union's cost grows with the size of bases, so each list is first intersected with selected.
         RoaringBitmap bases = new RoaringBitmap();
         for (SegmentEntry entry : segments) {
             Segment segment = loader.getSegment(entry);
             RoaringBitmap listed = segment.getCrossChunkBases();
             if (listed != null) {
-                bases.or(listed);
+                bases.or(RoaringBitmap.and(listed, selected));
             } else if (selected.getCardinality() <= MAX_UNSCANNED_COUNT) {
                 return selected;
             } else {
-                bases.or(loader.computeIfAbsent(new ScanKey(entry), () -> scanSegment(segment)));
+                bases.or(RoaringBitmap.and(
+                        loader.computeIfAbsent(new ScanKey(entry), () -> scanSegment(segment)), selected));
             }
         }
-        bases.and(selected);
         return bases;
     }
 
