@@ -159,6 +159,29 @@ class ExportTest extends TransferTestBase {
     }
 
     @Test
+    void retiresCopyOfDeletedRepositoryWhoseNameIsReusedAfterTheListing() throws Exception {
+        createSource("a/app", Map.of(MAIN, history.get(0)));
+        cluster.run("import", sourceDirectory);
+        cluster.run("export", outputDirectory);
+        cluster.deleteRepository("a/app");
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (target.contains("/a/app/-/ref-log")) {
+                cluster.getApi().createRepository(new RepositoryName("a/app"), null, ObjectFormat.CREATION_FIELDS);
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "export", outputDirectory).expectSuccess();
+        }
+
+        assertThat(cluster.listNames()).containsExactly("a/app");
+        assertThat(outputDirectory.resolve("a/app.git")).doesNotExist();
+        assertThat(openRetiredCopy("a/app").run("rev-parse", "main"))
+                .isEqualTo(history.get(0).getId());
+    }
+
+    @Test
     void followsForcePushDuringTheExport() throws Exception {
         GitClient source = createSource("a/app", Map.of(MAIN, history.get(0)));
         cluster.run("import", sourceDirectory);

@@ -57,7 +57,7 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
                     ? id.isPresent()
                     : (id.filter(liveNameById::containsKey).isEmpty()
                             && name.value().startsWith(prefix)
-                            && (liveNames.contains(name) || isUnused(name)))) {
+                            && (liveNames.contains(name) || hasLostName(name, id)))) {
                 output.retireCopy(name);
             }
         }
@@ -87,11 +87,14 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
         return Optional.empty();
     }
 
-    /** A name outside the token's scope is not listed either, but its ref log gets 403 instead of 404. */
-    private boolean isUnused(RepositoryName name) throws IOException, InterruptedException {
+    /**
+     * A name outside the token's scope is not listed either, but its ref log gets 403 instead of 404. Another repository can
+     * have taken {@code name} since the listing.
+     */
+    private boolean hasLostName(RepositoryName name, Optional<String> id) throws IOException, InterruptedException {
         try {
             api.readRefLog(name, "?page_size=1");
-            return false;
+            return id.isPresent() && findRepository(name, id.get()).isEmpty();
         } catch (RequestException e) {
             if (!e.isProblem(Problem.NOT_FOUND) && !e.isProblem(Problem.FORBIDDEN)) {
                 throw e;
