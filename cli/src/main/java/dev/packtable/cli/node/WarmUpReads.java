@@ -14,10 +14,11 @@ import dev.packtable.store.Tables;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -31,10 +32,10 @@ final class WarmUpReads {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUpReads.class);
 
     /** A whole fleet may start at once. */
-    private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+    static final Duration STEP_INTERVAL = Duration.ofMillis(25);
 
     static final int STEPS_PER_FETCH = 4;
-    private static final int REPOSITORY_COUNT = 32;
+    static final int NAMES_PER_PAGE = 8;
     private static final int MAX_LISTED_REF_COUNT = 1000;
     private static final int MAX_FETCHED_COMMIT_COUNT = 16;
     private static final int HAVE_COUNT = 16;
@@ -43,33 +44,37 @@ final class WarmUpReads {
     private final Tables tables;
     private final RepositoryStore store;
     private final RandomGenerator random;
-    private List<RepositoryName> names = List.of();
+    private final Deque<RepositoryName> pendingNames = new ArrayDeque<>();
+    private String lastListedName;
     private int packCount;
 
     WarmUpReads(Tables tables, RepositoryStore store, RandomGenerator random) {
         this.tables = tables;
         this.store = store;
         this.random = random;
+        // The front ends must not all read one pool.
+        lastListedName = Character.toString('a' + random.nextInt(26));
     }
 
     /** Reads until {@code isDone}, and returns the number of packs that it has fetched. */
     int runSteps(BooleanSupplier isDone) {
-        boolean isListed = false;
         for (int step = 0; !isDone.getAsBoolean(); step++) {
             try {
                 readAbsentRows();
-                if (!isListed) {
-                    names = listNames();
-                    isListed = true;
-                }
-                if (!names.isEmpty() && step % STEPS_PER_FETCH == 0) {
-                    pollAndFetch(names.get(random.nextInt(names.size())));
+                if (step % STEPS_PER_FETCH == 0 && (!pendingNames.isEmpty() || tryListNextPage())) {
+                    pollAndFetch(pendingNames.remove());
                 }
             } catch (IOException | RuntimeException e) {
                 // The readiness check reports unavailable storage, and a client's request a damaged repository.
                 LOG.debug("a read of the warm-up failed", e);
             }
-            LockSupport.parkNanos(STEP_INTERVAL.toNanos());
+            try {
+                // LockSupport.parkNanos would return at once if a storage reply has left its permit.
+                Thread.sleep(STEP_INTERVAL);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                break;
+            }
         }
         return packCount;
     }
@@ -84,14 +89,21 @@ final class WarmUpReads {
         tables.chunks().readRowsFromAny(List.of(row));
     }
 
-    /** Starts at a random letter, so that the front ends do not all read one pool. */
-    private List<RepositoryName> listNames() {
-        List<Repository> page = store.list("", Character.toString('a' + random.nextInt(26)), REPOSITORY_COUNT);
-        return (page.isEmpty() ? store.list("", "", REPOSITORY_COUNT) : page)
-                .stream().map(repository -> repository.getSettings().name()).toList();
+    /**
+     * Returns false if the cluster has no repository. Each fetch takes the next name: the JVM does not profile a method's
+     * first calls, and a repeated fetch would only hit the caches.
+     */
+    private boolean tryListNextPage() {
+        List<Repository> page = store.list("", lastListedName, NAMES_PER_PAGE);
+        for (Repository repository : page.isEmpty() ? store.list("", "", NAMES_PER_PAGE) : page) {
+            pendingNames.add(repository.getSettings().name());
+            lastListedName = pendingNames.getLast().value();
+        }
+        return !pendingNames.isEmpty();
     }
 
     private void pollAndFetch(RepositoryName name) throws IOException {
+        var _ = store.getLikelyObjectFormat(name);
         Repository listed = store.open(name, /* listsRefs= */ true);
         AtomicInteger refCount = new AtomicInteger();
         listed.scanRefs("refs/", _ -> refCount.incrementAndGet() < MAX_LISTED_REF_COUNT);

@@ -23,10 +23,12 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jgit.internal.storage.dfs.DfsRepositoryDescription;
 import org.eclipse.jgit.internal.storage.dfs.InMemoryRepository;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
@@ -59,7 +61,7 @@ class WarmUpReadsTest {
 
     @Test
     void leavesAnEmptyClusterEmpty() {
-        assertThat(runSteps()).isZero();
+        assertThat(runSteps(FETCH_COUNT)).isZero();
         assertThat(tables.chunks().scanKeys(KeyRange.ALL, null, 1)).isEmpty();
         assertThat(store.list("", "", 1)).isEmpty();
     }
@@ -68,13 +70,39 @@ class WarmUpReadsTest {
     void fetchesFromAStoredRepository() throws IOException {
         pushCommits(store.create(RepositorySettings.createDefault(new RepositoryName("0/before-every-letter"))), 40);
 
-        assertThat(runSteps()).isEqualTo(FETCH_COUNT);
+        assertThat(runSteps(FETCH_COUNT)).isEqualTo(FETCH_COUNT);
     }
 
-    private int runSteps() {
+    @Test
+    void continuesWithTheNextPageOfNames() throws IOException {
+        for (int i = 0; i < WarmUpReads.NAMES_PER_PAGE; i++) {
+            var _ = store.create(RepositorySettings.createDefault(new RepositoryName("0/empty" + i)));
+        }
+        pushCommits(store.create(RepositorySettings.createDefault(new RepositoryName("0/last"))), 40);
+
+        assertThat(runSteps(WarmUpReads.NAMES_PER_PAGE + 2)).isOne();
+    }
+
+    /** The table client unparks its caller for each reply, which can leave a permit. A slow machine only adds time. */
+    @Test
+    void sleepsAfterEachStepDespiteAParkPermit() {
+        int maxStepCount = 20;
+        AtomicInteger stepCount = new AtomicInteger();
+        long startNanos = System.nanoTime();
+
+        var _ = new WarmUpReads(tables, store, new Random(1)).runSteps(() -> {
+            LockSupport.unpark(Thread.currentThread());
+            return stepCount.incrementAndGet() > maxStepCount;
+        });
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isGreaterThanOrEqualTo(WarmUpReads.STEP_INTERVAL.multipliedBy(maxStepCount));
+    }
+
+    private int runSteps(int fetchCount) {
         AtomicInteger stepCount = new AtomicInteger();
         return new WarmUpReads(tables, store, new Random(1))
-                .runSteps(() -> stepCount.incrementAndGet() > FETCH_COUNT * WarmUpReads.STEPS_PER_FETCH);
+                .runSteps(() -> stepCount.incrementAndGet() > fetchCount * WarmUpReads.STEPS_PER_FETCH);
     }
 
     private static void pushCommits(Repository repository, int commitCount) throws IOException {
