@@ -51,6 +51,9 @@ public record FrontendSettings(
     private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(45);
     private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
+    /** The warm-up touches most of such a heap anyway. A larger one would delay the start by up to 2.4 CPU seconds per GiB. */
+    private static final long MAX_PRE_TOUCHED_HEAP_BYTES = 4L << 30;
+
     public record Tls(ReadableFile certificateFile, ReadableFile privateKeyFile) {}
 
     public record Ssh(Address listen, ReadableFile hostKeyFile) {}
@@ -103,14 +106,21 @@ public record FrontendSettings(
                     "a front end needs at least %s of memory, and memory_limit or the machine allows %s"
                             .formatted(new ByteSize(MemoryLayout.MIN_LIMIT_BYTES), new ByteSize(limitBytes)));
         }
-        // Unlike -Xms, these yield to an operator's smaller -Xmx.
+        long heapBytes = MemoryLayout.forLimit(limitBytes).heapBytes();
         return List.of(
-                "-XX:MaxRAM=" + MemoryLayout.forLimit(limitBytes).heapBytes(),
+                shouldPreTouchHeap(heapBytes) ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
+                // Unlike -Xms, these yield to an operator's smaller -Xmx.
+                "-XX:MaxRAM=" + heapBytes,
                 "-XX:InitialRAMPercentage=100",
                 "-XX:MinRAMPercentage=100",
                 "-XX:MaxRAMPercentage=100",
                 // G1 would shrink the heap after its first marking, and then mark all the time instead of growing it.
                 "-XX:MaxHeapFreeRatio=100");
+    }
+
+    /** Page faults can triple a GC pause that copies into unused regions. See journal/compilation.md. */
+    boolean shouldPreTouchHeap(long heapBytes) {
+        return !getWarmUpTime().isZero() && heapBytes <= MAX_PRE_TOUCHED_HEAP_BYTES;
     }
 
     /** Returns the layout of this process, whose heap an operator may have sized. */

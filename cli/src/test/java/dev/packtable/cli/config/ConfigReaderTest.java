@@ -58,14 +58,25 @@ class ConfigReaderTest {
 
     @Test
     void readsFrontendExample() throws IOException {
-        Path file = Files.copy(Path.of("../deploy/frontend.yaml"), directory.resolve("frontend.yaml"));
-        Files.writeString(file, "grace_period: 90s\n", StandardOpenOption.APPEND);
-
-        FrontendSettings settings = ConfigReader.read(file, FrontendSettings.class);
+        FrontendSettings settings = readFrontendExample("grace_period: 90s\n");
 
         assertThat(settings.toServerConfig().ssh().address().getPort()).isEqualTo(2222);
         assertThat(settings.toStoreOptions().gracePeriod()).hasSeconds(90);
         assertThat(settings.toString()).doesNotContain(SECRET);
+    }
+
+    @Test
+    void preTouchesOnlyASmallHeap() throws IOException {
+        FrontendSettings settings = readFrontendExample("memory_limit: 1GiB\n");
+
+        assertThat(settings.listJvmOptions()).contains("-XX:+AlwaysPreTouch");
+        assertThat(settings.shouldPreTouchHeap(5L << 30)).isFalse();
+    }
+
+    @Test
+    void preTouchesNoHeapWithoutAWarmUp() throws IOException {
+        assertThat(readFrontendExample("memory_limit: 1GiB\nwarm_up_time: 0s\n").listJvmOptions())
+                .doesNotContain("-XX:+AlwaysPreTouch");
     }
 
     @ParameterizedTest
@@ -127,6 +138,12 @@ class ConfigReaderTest {
         assertThatThrownBy(() -> ConfigReader.read(file, FrontendSettings.class))
                 .hasMessageStartingWith(file + ":1: " + line.substring(0, line.indexOf(':')))
                 .hasMessageNotContaining(SECRET);
+    }
+
+    private FrontendSettings readFrontendExample(String extraLines) throws IOException {
+        Path file = Files.copy(Path.of("../deploy/frontend.yaml"), directory.resolve("frontend.yaml"));
+        return ConfigReader.read(
+                Files.writeString(file, extraLines, StandardOpenOption.APPEND), FrontendSettings.class);
     }
 
     private StorageSettings readStorageExample(String regex, String replacement) throws IOException {
