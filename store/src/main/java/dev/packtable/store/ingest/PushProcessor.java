@@ -94,17 +94,17 @@ public final class PushProcessor {
             @Nullable InputStream input,
             ProgressListener progress)
             throws IOException {
-        return push(state, source, request, input, progress, _ -> new RoaringBitmap());
+        return push(state, source, request, input, progress, _ -> Optional.of(new RoaringBitmap()));
     }
 
-    /** Like the other overload. For the state of each attempt, {@code restoredFinder} returns the retained objects that it may rely on. */
+    /** Like the other overload. For the state of each attempt, {@code restoredFinder} returns the retained objects that it may rely on, or empty if that state is stale. */
     public PushOutcome push(
             RepositoryState state,
             RepositoryState source,
             PushRequest request,
             @Nullable InputStream input,
             ProgressListener progress,
-            Function<RepositoryState, RoaringBitmap> restoredFinder)
+            Function<RepositoryState, Optional<RoaringBitmap>> restoredFinder)
             throws IOException {
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
         PushDefects defects = new PushDefects(selectTolerance(request), state);
@@ -151,7 +151,7 @@ public final class PushProcessor {
             ThinBases bases,
             PushDefects defects,
             ProgressListener progress,
-            Function<RepositoryState, RoaringBitmap> restoredFinder) {
+            Function<RepositoryState, Optional<RoaringBitmap>> restoredFinder) {
         var lastSnapshot = new AtomicReference<>(firstSnapshot);
         var retry = new AtomicReference<>(PushAttempt.Retry.createFirst(new CommandSet(request)));
         return PoolTransaction.call(runtime, "the push", transaction -> {
@@ -165,9 +165,13 @@ public final class PushProcessor {
             }
             packIndex.getPack().setPool(snapshot.getLoader());
             defects.setState(snapshot.state());
+            Optional<RoaringBitmap> restored = restoredFinder.apply(snapshot.state());
+            if (restored.isEmpty()) {
+                return Optional.empty();
+            }
             switch (new PushAttempt(
                             services,
-                            snapshot.withRestored(restoredFinder.apply(snapshot.state())),
+                            snapshot.withRestored(restored.get()),
                             packIndex,
                             bases,
                             defects,

@@ -203,7 +203,7 @@ public record HistoryRetention(StoreServices services, Duration defaultPeriod) {
             }
         }
         if (!pending.isEmpty()) {
-            new RefLosses(state, record.getFoldedSequence(), afterMillis)
+            new RefLosses(state, record, afterMillis)
                     .streamLosses()
                     .flatMap(loss -> Stream.ofNullable(pending.remove(loss.id())))
                     .limit(pending.size())

@@ -95,7 +95,7 @@ final class RetentionBuckets {
     }
 
     private RetentionRecord addBuckets(RetentionRecord.Builder next, RetentionRecord stored) {
-        RefLosses losses = new RefLosses(state, stored.getFoldedSequence(), time.earliestMillis() - periodMillis);
+        RefLosses losses = new RefLosses(state, stored, time.earliestMillis() - periodMillis);
         closure = state.getReachable().clone();
         losses.streamTargets(services.runtime().getThreshold(Threshold.RETENTION_BATCH_SIZE))
                 .forEach(targets -> {

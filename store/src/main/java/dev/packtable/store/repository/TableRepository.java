@@ -227,18 +227,21 @@ record TableRepository(
     public List<RefResult> pushFrom(
             Repository source, PushRequest request, @Nullable InputStream pack, ProgressListener progress)
             throws IOException {
-        return runPush(source, request, pack, progress, _ -> new RoaringBitmap());
+        return runPush(source, request, pack, progress, _ -> Optional.of(new RoaringBitmap()));
     }
 
     @Override
     public List<RefResult> restoreRefs(Repository source, PushRequest request, Set<ObjectId> restoredIds)
             throws IOException {
-        return runPush(
-                source,
-                request,
-                null,
-                ProgressListener.NONE,
-                current -> maintenance.getRetention().findRestorable(current, restoredIds));
+        return runPush(source, request, null, ProgressListener.NONE, current -> findRestorable(current, restoredIds));
+    }
+
+    /** Returns empty if the member has left the pool of {@code current}, which deletes its ref log and retention there. */
+    private Optional<RoaringBitmap> findRestorable(RepositoryState current, Set<ObjectId> ids) {
+        RoaringBitmap restorable = maintenance.getRetention().findRestorable(current, ids);
+        return RepositoryState.read(services, current.getId())
+                .filter(member -> !member.hasMoved())
+                .map(_ -> restorable);
     }
 
     private List<RefResult> runPush(
@@ -246,7 +249,7 @@ record TableRepository(
             PushRequest request,
             @Nullable InputStream pack,
             ProgressListener progress,
-            Function<RepositoryState, RoaringBitmap> restoredFinder)
+            Function<RepositoryState, Optional<RoaringBitmap>> restoredFinder)
             throws IOException {
         RepositoryState sourceState = getSourceState(source);
         if (pack != null) {

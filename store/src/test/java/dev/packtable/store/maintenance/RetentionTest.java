@@ -530,6 +530,31 @@ class RetentionTest {
     }
 
     @Test
+    void restoreFollowsADetach() throws IOException {
+        ObjectId lost = dropCommit(FORK, "lost");
+        Repository opened = store.open(FORK);
+        store.runMaintenance(FORK, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
+
+        assertThat(tryRestoreRef(opened, lost)).isTrue();
+        assertCloneIsExact(FORK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedPushDoesNotShortenTheRetentionOfAnEarlierLoss(boolean isLossFolded) throws IOException {
+        ObjectId lost = dropCommit(UPSTREAM, "lost");
+        runtime.advanceClock(isLossFolded ? Duration.ofHours(1) : Duration.ZERO);
+        // The record of this push gets a time that has expired when it commits.
+        frontendLeadMillis = RETENTION_PERIOD.multipliedBy(2).toMillis();
+        push(UPSTREAM, MAIN, history.createCommit(Map.of("a", "delayed"), base));
+        frontendLeadMillis = 0;
+        dropCommit(UPSTREAM, "later");
+        runtime.advanceClock(Duration.ofHours(1));
+
+        assertThat(tryRestoreRef(UPSTREAM, lost)).isTrue();
+    }
+
+    @Test
     void clusterThatIsNotFinalizedPromisesNothing() throws IOException {
         table.clusterVersion = 3;
         ObjectId lost = dropCommit(UPSTREAM, "lost");
@@ -581,7 +606,10 @@ class RetentionTest {
     }
 
     private boolean tryRestoreRef(RepositoryName name, ObjectId id) throws IOException {
-        Repository repository = store.open(name);
+        return tryRestoreRef(store.open(name), id);
+    }
+
+    private static boolean tryRestoreRef(Repository repository, ObjectId id) throws IOException {
         RefCommand command =
                 new RefCommand(TOPIC, repository.findRef(TOPIC).map(Ref::id).orElse(ObjectId.zeroId()), id);
         PushRequest request = new PushRequest(
