@@ -40,12 +40,86 @@ Two profiles of 50 s, of all front ends, in thousands of samples:
 The default branch moves 5 times a second, so nearly every depth-1 clone has a new root tree, and walks it whole. Each walk first loads the tip index. Building its tables again and again suggests that they no longer stay in the cache, or that their segments are
 replaced too often. I did not determine which. The front ends also read 100 million index keys in the 30 minutes, against at most 6 million in all earlier runs.
 
+## The cause
+
+`TipIndex.load` limited the bytes that one call reads, and cached tables did not count. So each walk added the tables of further segments, until it used those of all. Most had no tip tree, and held
+the objects of the writers' branches. With the dead tables of compacted segments, they took over half of the cache of derived values. They evicted each other, headers, the trees' cached children and the cached index keys.
+A walk then built tables again and read its trees again, and walks, comparisons and negotiations looked up again the IDs that had left the cache.
+
+I reproduced that at a quarter of the size: 2 million objects, and front ends whose cache of derived values was patched to a quarter, 27 MB. Each variant ran on its own front end of one cluster, with temporary counters.
+The machine was overloaded, so only counts are compared.
+
+```
+load local --workload busy --objects 2000000 --refs 100000 --writers 1000 --pushes 100 --fetches 200 --default-branch-pushes 10 --polls 10 --keep-alive --no-tls --frontends 2
+```
+
+### A limit on the tables of recent segments
+
+Once a process has the table of the oldest segment, it covers the newer segments without a tip tree only up to 1/256 of the heap's cache, the newest first (1b2386ee). One run:
+
+| Per front end | Before: minutes 1 to 3 | 3 to 13 | After: 1 to 3 | 3 to 13 |
+| --- | --- | --- | --- | --- |
+| Rows of tables built per second | 20,800 | 29,000 | 4,500 | 3,900 |
+| Trees read per walk, of 1,254 | 54 | 492 | 39 | 32 |
+| Index keys per second: walks, comparisons, negotiations | 5, 72, 27 | 34, 152, 114 | 17, 37, 22 | 5, 31, 19 |
+| The same, bases of pushes | 452 | 538 | 389 | 397 |
+| Headers parsed, MB per second | 0.96 | 1.23 | 0.91 | 0.75 |
+
+The old counts grow and the new ones do not. The old front end read far fewer index keys than the 2,600 a second of the full size, so this explains their growth, but may not explain all of them.
+
+A cold process loads what it did before. `ColdRequestBenchmark` gave the same round trips at p50, p90 and the maximum for each request of jgit and django, with new stores and with 16 that keep their caches.
+
+### What did not help
+
+Three runs of 1.5 to 3 measured minutes, with 3 front ends, 150 pushes a second and 5 to the default branch. Compare rows within one run.
+
+| Run | Variant | Rows built per second | Headers, MB per second | Trees read per walk |
+| --- | --- | --- | --- | --- |
+| 1 | No limit | 57,600 | 2.3 | 50 |
+| 1 | A limit of 1/64 | 51,900 | 3.2 | 47 |
+| 1 | A limit of about 1/300 | 5,300 | 0.8 | 36 |
+| 2 | 1/64, and a compaction's inputs leave the cache at once | 52,300 | 2.8 | 35 |
+| 2 | 1/256, the same | 12,200 | 1.7 | 38 |
+| 2 | 1/256, and they leave 2 s later | 7,500 | 1.0 | 45 |
+| 3 | **1/256** | 6,400 | 1.0 | 29 |
+| 3 | 1/256, and they leave 5 s later | 6,000 | 0.9 | 32 |
+| 3 | 1/256, and LRU in place of Caffeine's policy | 11,000 | 1.4 | 265 |
+
+- I expected 1/64 to suffice, since those tables take a twelfth of the cache. Probably Caffeine does not admit them: a new table that exceeds its window must be more frequent than what it replaces. I did not confirm that.
+- Most cached headers and tables are of replaced segments, so I expected a gain from removing them. At once, that is worse, probably because requests in flight still need them. Later, it gains little, and needs a timer.
+- I also guessed that those dead entries defeat admission by frequency, and that LRU would do better. It loses the trees' children between two walks. That variant trimmed the cache in steps of a tenth.
+
+### The bases of a large pack
+
+`CrossChunkBases.findAmong` had 1,100 of the 102,000 samples. It united the bases of all segments before it intersected them with the pack, so each segment cost a pass over the oldest one's bases.
+It now intersects first (5a4e2e22). CPU ms on random bitmaps, with 300,000 bases of 8 million objects in the oldest segment, in three alternating rounds:
+
+| Segments | Pack of 2,000 objects | 83,000 | All |
+| --- | --- | --- | --- |
+| 1: before; after | 0.1 to 0.5; 0.05 | 1.2 to 1.6; 1.3 to 1.5 | 0.1 to 0.5; 0.6 to 1.0 |
+| 40: before; after | 25 to 28; 0.9 | 27 to 32; 5 to 7 | 22 to 25; 20 to 27 |
+
+## Single reads that remain
+
+`ObjectLoader` still has `readContent`, `readInfo`, `locate` and `getEntry` for one object. Walks, comparisons, `ObjectQueue` and the check of adopted objects call them after a batch has loaded the data.
+Removing them needs a type for a loaded batch, which would change every caller and save none of their round trips. These callers can still read one object at a time:
+
+| Caller | When |
+| --- | --- |
+| `HistoryReader.readTree` | A tree that no `HistoryWindow` has loaded |
+| `DuplicateChecker` | A push resends stored objects. Several threads compare them. |
+| `AdoptedObjectChecker.diffTrees` | An adopted tree has a defective entry |
+| `NumberedHistory`, `RefEntry.createRecord` | The ID behind a stored tag, once per ref |
+| `SpooledPack`, `QuarantinedPack` | A stored delta base that was not loaded ahead, or has left the cache |
+| `DeltaRebaser` | A compaction follows the chain of a dead base |
+| `IndexRebuild`, and the classes of `recovery` | Repairs, in which each read can fail by itself |
+
 ## A wrong set-up
 
 Without agents, 15 clones a second sent 600 MB/s into each driver. Those links were saturated, clones ran at 9 MB/s, and polls took 1,140 ms at p99. Half of the load kept every limit even so. The earlier run's misses may have had the same cause.
 
 ## Next steps
 
-1. Load the tip index for a walk only once it meets many trees whose children are not cached, or on a cold front end.
-2. Derive a root tree's closure from a cached one and their difference. That needs a count per object, since one blob can be at two paths.
-3. Find the source of the index reads.
+1. A pool's tables of segments with a tip tree are still limited only per call. Many large pushes between two compactions could fill the cache with them.
+2. `Graph.addSpans` decodes a span's bitmap on each use: 800 samples.
+3. Derive a root tree's closure from a cached one and their difference. That needs a count per object, since one blob can be at two paths.
