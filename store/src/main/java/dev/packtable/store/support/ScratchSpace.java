@@ -27,7 +27,8 @@ public final class ScratchSpace {
     private static final int RADIX_BITS = 11;
 
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
-    private static final long COLLECTION_INTERVAL_BYTES = 2L << 30;
+    private static final long MIN_COLLECTION_INTERVAL_BYTES = 128L << 20;
+    private static final long MAX_COLLECTION_INTERVAL_BYTES = 2L << 30;
 
     private final Path directory;
     private final StoreRuntime runtime;
@@ -123,7 +124,7 @@ public final class ScratchSpace {
     }
 
     private ByteBuffer mapFile(int size) {
-        if (mappedBytes.addAndGet(size) > COLLECTION_INTERVAL_BYTES) {
+        if (mappedBytes.addAndGet(size) > getCollectionIntervalBytes()) {
             freeUnusedBuffers();
         }
         try (FileChannel file = createFile()) {
@@ -136,6 +137,11 @@ public final class ScratchSpace {
             freeUnusedBuffers();
             throw wrapFailure(e);
         }
+    }
+
+    /** An unreachable buffer is resident until it is unmapped, so those must fit the memory that the process leaves unused. */
+    private long getCollectionIntervalBytes() {
+        return Math.clamp(runtime.getHeapBytes() / 4, MIN_COLLECTION_INTERVAL_BYTES, MAX_COLLECTION_INTERVAL_BYTES);
     }
 
     /** Only the garbage collector unmaps buffers, and their disk space puts no pressure on the heap. */

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.Threshold;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +41,22 @@ class ScratchSpaceTest {
                             .isDirect())
                     .isEqualTo(excess > 0);
         }
+    }
+
+    @Test
+    void unreachableFileIsCollectedOnceAQuarterOfTheHeapHasBeenMapped() {
+        int fileBytes = 32 << 20;
+        List<ByteBuffer> strongReferences = new ArrayList<>(List.of(scratch.allocateBytes(fileBytes)));
+        WeakReference<ByteBuffer> weakReference = new WeakReference<>(strongReferences.getFirst());
+        // This promotes the buffer, so that no young collection clears weakReference.
+        System.gc();
+        strongReferences.clear();
+
+        for (long mappedBytes = 0; mappedBytes < scratch.getRuntime().getHeapBytes() / 4; mappedBytes += fileBytes) {
+            scratch.allocateBytes(fileBytes);
+        }
+
+        assertThat(weakReference.get()).isNull();
     }
 
     @ParameterizedTest
