@@ -37,6 +37,15 @@ The first version could lose data. It skipped the search while any segment was s
 segments' deltas against the replacement do, and a new delta then closed a cycle. A review found it, and `CompactorTest` has
 the case.
 
+### Large deltas against a file of another name
+
+An object of over 64 KiB is compared only with files of its own name. Its stored base was not allowed if that came later in the search's order, or if upstream no longer
+reached it, so it was stored whole as far as the expansion budget went. That budget is relative to the input, so it compounded: 60 variants of a file of 3 MB took a pool
+from 3 MB to 21 MB in one compaction, and to 141 MB in the next. Release 0.3.0 does the same. A regression case showed it only when an automatic compaction won a race with its GC.
+
+Such a delta now keeps its base if every clone that has it also has the base. Otherwise the first one is stored whole, and is a candidate for the others with that base.
+Dissimilar deltas against an unreachable base are still stored whole.
+
 ## Not solved: duplicates of a private sibling
 
 | Option | Why it was not built |

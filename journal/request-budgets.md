@@ -36,6 +36,9 @@ A mapped file is filled with zeros first, so a full disk is an `IOException`. `f
 has no call for it. Mappings are still freed by the garbage collector: closing them with the request would keep every
 buffer of a long import until its end.
 
+A collection was forced after each 2 GiB of mappings. Once the whole heap was resident and collections were rare, the unused mappings of 30 pushes of 30 MB took a front
+end with a `memory_limit` of 1 GiB to peaks of 923, 1,033 and 1,070 MiB in three runs. The interval is now a quarter of the heap, from 128 MiB to 2 GiB, and two runs peaked at 851 MiB.
+
 ## Uploads
 
 A stall was measured per read, and an upload at 28 KB/s never blocks for 200 ms at once. Uploads now count their total

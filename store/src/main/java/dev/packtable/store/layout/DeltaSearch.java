@@ -9,6 +9,8 @@ import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ProgressCounter;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -58,6 +60,9 @@ public final class DeltaSearch {
 
     /** By entry, a shallow object of its chain. When the chain is full, the next version starts a branch there. */
     private final int[] branchPoints;
+
+    /** By stored base, the last large delta against it that is now stored whole. It can be the base of the others. */
+    private final Int2IntMap substituteBases = new Int2IntOpenHashMap();
 
     private DeltaSearch(
             ObjectIndex objectIndex,
@@ -168,11 +173,35 @@ public final class DeltaSearch {
         if (pack.getType(entry) != OBJ_COMMIT || isNewestFirst(entry)) {
             best = findBestChoice(entry, listCandidates(order, position), best);
         }
-        if (budget.tryCharge((long) best.sizeBytes() - storedBytes)) {
-            setBase(entry, best.baseKey(), best.isBranch());
-        } else {
+        if ((best.baseKey() == NO_BASE && hasIrreplaceableBase(entry))
+                || !budget.tryCharge((long) best.sizeBytes() - storedBytes)) {
             keepStoredChain(entry);
+        } else {
+            setBase(entry, best.baseKey(), best.isBranch());
+            if (best.baseKey() == NO_BASE && storedBase != NO_BASE && best.sizeBytes() > MAX_UNRELATED_OBJECT_BYTES) {
+                substituteBases.put(storedBase, entry);
+            }
         }
+    }
+
+    /**
+     * Returns whether {@code entry} is a large delta against a file of another name, which no search finds again, and whether it
+     * and its undecided bases may keep their payloads.
+     */
+    private boolean hasIrreplaceableBase(int entry) {
+        int storedBase = pack.getBaseKey(entry);
+        if (storedBase < 0
+                || pack.getObjectSize(entry) <= MAX_UNRELATED_OBJECT_BYTES
+                || paths.hasSameName(entry, storedBase)) {
+            return false;
+        }
+        for (int key = entry; key >= 0 && depths[key] == UNDECIDED; key = pack.getBaseKey(key)) {
+            int base = pack.getBaseKey(key);
+            if (reencodedEntries.get(key) || (base != NO_BASE && !isClonedWithBase(key, base))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the previous version and the entries before {@code position}, the likeliest base first. */
@@ -181,6 +210,9 @@ public final class DeltaSearch {
         IntList candidates = IntArrayList.of(paths.getPreviousKey(entry));
         if (reencodedEntries.get(entry)) {
             candidates.add(pack.getBaseKey(entry));
+        }
+        if (substituteBases.containsKey(pack.getBaseKey(entry))) {
+            candidates.add(substituteBases.get(pack.getBaseKey(entry)));
         }
         long partitionKey = computePartitionKey(entry);
         boolean isComparedWithAny = pack.getObjectSize(entry) <= MAX_UNRELATED_OBJECT_BYTES && !isIncompressible(entry);
@@ -233,11 +265,14 @@ public final class DeltaSearch {
     }
 
     private boolean isAllowedBase(int entry, int base) {
+        boolean isAvailable =
+                base >= 0 ? depths[base] != UNDECIDED : externalBases.containsKey(content.getNumber(base));
+        return isAvailable && getDepth(base) < getMaxDepth(entry) && isClonedWithBase(entry, base);
+    }
+
+    /** Returns whether each clone of upstream that has {@code entry} also has {@code base}. */
+    private boolean isClonedWithBase(int entry, int base) {
         int baseNumber = content.getNumber(base);
-        boolean isAvailable = base >= 0 ? depths[base] != UNDECIDED : externalBases.containsKey(baseNumber);
-        if (!isAvailable || getDepth(base) >= getMaxDepth(entry)) {
-            return false;
-        }
         int number = content.getNumber(entry);
         if (upstream.defaultBranch().contains(number)) {
             return (olderObjects.isEmpty() && content.isInTipTree(entry) ? content.tipTree() : upstream.defaultBranch())

@@ -19,6 +19,7 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.eclipse.jgit.internal.storage.pack.DeltaEncoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +124,56 @@ class DeltaSearchTest {
         assertThat(readPool().locate(infos.get(2).number()).entry())
                 .isLessThan(readPool().locate(infos.get(1).number()).entry());
         fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void largeFilesKeepALiveBaseOfAnotherName() throws IOException {
+        int rangeBytes = 100_000;
+        pushCopiesOfRanges(20 * rangeBytes, rangeBytes, /* strideBytes= */ rangeBytes);
+
+        assertThat(compactTwice()).isLessThan(rangeBytes);
+    }
+
+    @Test
+    void similarLargeFilesShareOneCopyOnceTheirBaseIsUnreachable() throws IOException {
+        int baseBytes = 200_000;
+        pushCopiesOfRanges(baseBytes, /* rangeBytes= */ baseBytes, /* strideBytes= */ 0);
+        fixture.push(UPSTREAM, "refs/heads/base", ObjectId.zeroId());
+
+        assertThat(compactTwice()).isLessThan(2L * baseBytes);
+    }
+
+    /** Pushes a file to refs/heads/base, and 20 deltas against it to refs/heads/copies. Their names are searched before its own. */
+    private void pushCopiesOfRanges(int baseBytes, int rangeBytes, int strideBytes) throws IOException {
+        String base = TestHistory.createRandomBytes(new Random(1), baseBytes);
+        pushWhole(UPSTREAM, "text");
+        fixture.push(UPSTREAM, "refs/heads/base", fixture.history.createCommit(Map.of("file", base)));
+        TestPack pack = new TestPack();
+        Map<String, String> contentByPath = new HashMap<>();
+        for (int index = 0; index < 20; index++) {
+            String path = "%04d".formatted(index);
+            int offset = index * strideBytes;
+            ByteArrayOutputStream delta = new ByteArrayOutputStream();
+            DeltaEncoder encoder = new DeltaEncoder(delta, baseBytes, (long) rangeBytes + path.length());
+            encoder.copy(offset, rangeBytes);
+            encoder.insert(path);
+            pack.addDelta(TestPack.computeBlobId(base.getBytes(ISO_8859_1)), delta.toByteArray());
+            contentByPath.put(path, base.substring(offset, offset + rangeBytes) + path);
+        }
+        ObjectId tip = fixture.history.createCommit(contentByPath);
+        pack.addObject(OBJ_COMMIT, fixture.history.readObject(tip))
+                .addObject(OBJ_TREE, fixture.history.readObject(fixture.history.getTree(tip)));
+        assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), "refs/heads/copies", tip, pack.toBytes()))
+                .isEqualTo(UPDATED);
+    }
+
+    /** Returns the stored bytes that the pool gains. */
+    private long compactTwice() throws IOException {
+        long initialBytes = fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
+        TestMaintenance.compactFrom(fixture, 0);
+        TestMaintenance.compactFrom(fixture, 0);
+        fixture.assertCloneIsExact(UPSTREAM);
+        return fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes() - initialBytes;
     }
 
     /** Each version overwrites 64 more bytes of the one before. */
