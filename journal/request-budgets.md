@@ -38,6 +38,7 @@ buffer of a long import until its end.
 
 A collection was forced after each 2 GiB of mappings. Once the whole heap was resident and collections were rare, the unused mappings of 30 pushes of 30 MB took a front
 end with a `memory_limit` of 1 GiB to peaks of 923, 1,033 and 1,070 MiB in three runs. The interval is now a quarter of the heap, from 128 MiB to 2 GiB, and two runs peaked at 851 MiB.
+The price is more collections: on a heap of 512 MiB, two pushes, a backup and a restore of 540 versions of a file of 16 MiB took 212 and 215 s instead of 206 and 208 s, side by side.
 
 ## Uploads
 
