@@ -23,6 +23,8 @@ final class ErrorClassifier {
             createRule("HTTP 429|error: 429|rate limit exceeded|an operator has blocked", Outcome.LIMITED),
             createRule("HTTP 503|retry later", Outcome.REFUSED),
             createRule("repository \\S+ not found", Outcome.NOT_FOUND),
+            // Protocol v2 announces SHA-1 for a missing repository, and git then sends no command.
+            createRule("mismatched algorithms: client sha256; server sha1", Outcome.NOT_FOUND),
             createRule("fatal: no matching remote head", Outcome.NO_REFS),
             createRule("it has changed|is not at old_id|refname conflict|already exists|stale info", Outcome.CONFLICT),
             createRule(
