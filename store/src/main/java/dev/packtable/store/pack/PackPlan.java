@@ -83,7 +83,8 @@ final class PackPlan {
         this.loader = loader;
         refresher = new PoolRefresher(services.runtime(), loader);
         this.selected = selected;
-        this.clientBases = clientBases;
+        // The bases were found in the request's older state.
+        this.clientBases = loader.isSuccessor() ? clientBases.retainLive(loader) : clientBases;
         this.shape = shape;
         this.useOffsetDeltas = useOffsetDeltas;
         selections = loader.selectEntriesBySegment(selected);
@@ -104,7 +105,7 @@ final class PackPlan {
 
     /** Returns the plan for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
     PackPlan planSubset(ObjectLoader current, RoaringBitmap subset) {
-        return new PackPlan(services, current, subset, clientBases.retainLive(current), shape, useOffsetDeltas);
+        return new PackPlan(services, current, subset, clientBases, shape, useOffsetDeltas);
     }
 
     ObjectLoader getLoader() {

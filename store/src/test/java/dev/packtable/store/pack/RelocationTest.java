@@ -14,7 +14,10 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.UnavailableException;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Responses during which compaction repeatedly replaces and deletes every chunk of the pool. */
 class RelocationTest {
@@ -133,6 +137,43 @@ class RelocationTest {
 
         assertThat(Set.copyOf(fixture.history.indexPack(pack.toByteArray(), List.of())))
                 .isEqualTo(fixture.history.listReachable(List.of(tip)));
+    }
+
+    @Test
+    void relocatedPlanUsesNoDeadCommitOfTheClient(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        fixture.disableRetention(UPSTREAM);
+        ObjectId tip =
+                fixture.history.createCommit(Map.of("file", TestHistory.createRandomBytes(new Random(1), 50_000)));
+        fixture.push(UPSTREAM, MAIN, tip);
+        StoreServices services = fixture.createServices();
+        RoaringBitmap selected = RepositoryState.read(services, fixture.getMemberId(UPSTREAM))
+                .orElseThrow()
+                .getReachable();
+        ObjectId lost = fixture.history.createCommit(Map.of("file", "lost"));
+        fixture.push(UPSTREAM, "refs/heads/topic", lost);
+        RepositoryState state =
+                RepositoryState.read(services, fixture.getMemberId(UPSTREAM)).orElseThrow();
+        var commits = state.findReachable(List.of(tip, lost));
+        var bases = new ClientBases(
+                new RoaringBitmap(),
+                RoaringBitmap.bitmapOf(commits.get(lost).number()),
+                RoaringBitmap.bitmapOf(commits.get(tip).number()),
+                ObjectFilter.NONE,
+                selected);
+        fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        TestMaintenance.declareGarbageDead(fixture);
+
+        var plan = new PackPlan(
+                services,
+                state.getLoader().findSuccessor().orElseThrow(),
+                selected,
+                bases,
+                PackPlan.Shape.HISTORY,
+                /* useOffsetDeltas= */ true);
+
+        assertThat(bases.canCompareTrees()).isTrue();
+        assertThat(plan.getClientBases().canCompareTrees()).isFalse();
     }
 
     /** Chunks disappear without notice if the front end is paused for longer than the grace period. */

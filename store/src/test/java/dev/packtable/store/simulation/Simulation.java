@@ -48,7 +48,7 @@ final class Simulation {
     private static final int MAX_ATTEMPT_COUNT = 30;
 
     /** A sweep interval after which this many fewer chunks are stored than after any earlier one is no failed attempt. */
-    private static final int MIN_BACKLOG_DELETION_COUNT = 100;
+    private static final int MIN_BACKLOG_DELETION_COUNT = 32;
 
     static final int MAX_RETENTION_SECONDS = 90;
 
