@@ -46,6 +46,7 @@ final class PushBacklog {
         int baselineCount;
         boolean hasRefused;
         long lastRefusalNanos;
+        long minLatencyNanos = Long.MAX_VALUE;
 
         PoolBacklog(long nowNanos) {
             intervalStartNanos = nowNanos;
@@ -71,8 +72,18 @@ final class PushBacklog {
             return hasRefused && nowNanos - lastRefusalNanos < RECOVERY_TIME.toNanos();
         }
 
+        /**
+         * Returns how many pushes end in one interval, or in twice {@code minLatencyNanos} if that is longer. A limit below the
+         * product of rate and minimum latency would lower the rate, and so the next limit, down to {@link #MIN_LIMIT}.
+         */
+        long computeLimit() {
+            double intervalCount =
+                    minLatencyNanos == Long.MAX_VALUE ? 1 : Math.max(1, 2.0 * minLatencyNanos / INTERVAL.toNanos());
+            return Math.max(MIN_LIMIT, (long) (intervalCount * Math.max(endedCount, previousEndedCount)));
+        }
+
         boolean tryAdmitPush(long nowNanos) {
-            int limit = Math.max(MIN_LIMIT, Math.max(endedCount, previousEndedCount));
+            long limit = computeLimit();
             int waitingCount = storageWaits.size() < limit
                     ? 0
                     : (int) storageWaits.stream()
@@ -114,13 +125,15 @@ final class PushBacklog {
             return Optional.empty();
         }
         backlog.storageWaits.add(isWaitingForStorage);
-        return Optional.of(() -> finishPush(pool, backlog, isWaitingForStorage));
+        return Optional.of(() -> finishPush(pool, backlog, isWaitingForStorage, nowNanos));
     }
 
-    private synchronized void finishPush(PoolId pool, PoolBacklog backlog, BooleanSupplier isWaitingForStorage) {
+    private synchronized void finishPush(
+            PoolId pool, PoolBacklog backlog, BooleanSupplier isWaitingForStorage, long startNanos) {
         long nowNanos = nanoClock.getAsLong();
         backlog.advanceInterval(nowNanos);
         backlog.endedCount++;
+        backlog.minLatencyNanos = Math.min(backlog.minLatencyNanos, nowNanos - startNanos);
         backlog.storageWaits.remove(isWaitingForStorage);
         // The pushes of an overloaded pool can all end in one batch, so its entry stays until its next push.
         if (backlog.storageWaits.isEmpty() && !backlog.isOverloaded(nowNanos)) {

@@ -65,6 +65,36 @@ class PushBacklogTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {400, 1200, 2000, 4000})
+    void distantStorageServesAHigherRateWithinItsCapacity(int latencyMillis) {
+        minLatencyMillis = latencyMillis;
+        runOpenLoop(20, 200, 1000);
+        runOpenLoop(30, 400, 1000);
+        resetCounts();
+
+        runOpenLoop(60, 400, 1000);
+
+        assertThat(servedCount).isEqualTo(60 * 400);
+        assertThat(refusedCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1200, 2000, 4000})
+    void distantStorageRecoversFromAnOverload(int latencyMillis) {
+        minLatencyMillis = latencyMillis;
+        runOpenLoop(20, 200, 1000);
+        runOpenLoop(60, 2000, 1000);
+        assertThat(refusedCount).isPositive();
+        runOpenLoop(30, 200, 1000);
+        resetCounts();
+
+        runOpenLoop(60, 200, 1000);
+
+        assertThat(servedCount).isEqualTo(60 * 200);
+        assertThat(refusedCount).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 3, 8})
     void leaderElectionRefusesNothing(int stallSeconds) {
         runOpenLoop(5, 100, 200);
