@@ -76,10 +76,16 @@ public record PacktableHost(LocalCluster cluster) implements RestGitHost {
         Parallel.forEach(getEndpoints(), endpoint -> new RestClient(endpoint).sendRequest("DELETE", "/cache", null));
     }
 
-    /** Runs {@code task} with one storage node killed, then restarts the node and waits until it has caught up. */
-    public void runWithNodeDown(Parallel.Task task) throws IOException {
+    /** Kills the last storage node, and returns its ID. */
+    public String killStorageNode() throws IOException {
         String id = cluster.getStorageNodes().getLast().id();
         cluster.killNode(id);
+        return id;
+    }
+
+    /** Runs {@code task} with one storage node killed, then restarts the node and waits until it has caught up. */
+    public void runWithNodeDown(Parallel.Task task) throws IOException {
+        String id = killStorageNode();
         try {
             task.run();
         } finally {

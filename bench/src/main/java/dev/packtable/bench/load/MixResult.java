@@ -69,7 +69,7 @@ public record MixResult(String system, double unitsPerSecond, int unitCount, Mea
                 .map(kind -> kind.getLabel() + " " + formatNumber(getLatencyMillis(kind, 50)) + "/"
                         + formatNumber(getLatencyMillis(kind, 99)))
                 .collect(Collectors.joining(", "));
-        return "%s, %d units at %s/s: %s; p50/p99 ms: %s; slowest clone %s MB/s; cores: servers %s, clients %s; %d failed%s"
+        return "%s, %d units at %s/s: %s; p50/p99 ms: %s; slowest clone %s MB/s; cores: servers %s, clients %s; CPU per unit %s s; %d failed%s"
                 .formatted(
                         system,
                         unitCount,
@@ -80,6 +80,7 @@ public record MixResult(String system, double unitsPerSecond, int unitCount, Mea
                                 measurement.getStatistics(RequestKind.CLONE).getMinMegabytesPerSecond()),
                         formatNumber(measurement.getServerCpuSeconds() / measurement.getSeconds()),
                         formatNumber(measurement.getClientCpuSeconds() / measurement.getSeconds()),
+                        formatNumber(getCpuSecondsPerUnit()),
                         measurement.getFailureCount(),
                         measurement.getFailureCount() == 0 ? "" : ", such as " + measurement.getErrorExamples());
     }

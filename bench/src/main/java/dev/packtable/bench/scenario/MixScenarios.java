@@ -29,13 +29,9 @@ record MixScenarios(Testbed testbed) {
     private static final String SUSTAINED_RATE_METRIC = "hosting mix: sustained units per second";
     private static final String LONG_RUN_RATE_METRIC = "long mix: sustained units per second";
     private static final int LONG_RUN_UNIT_COUNT = 1000;
-    private static final double SEARCH_STEP_FACTOR = 1.08;
 
     /** In a shorter run, the one burst would be a larger share of a slow system's load than of a fast one's. */
     private static final int MIN_SEARCH_UNIT_COUNT = OpenLoop.CLONES_PER_BURST_INTERVAL;
-
-    /** Enough to lower the first rate to a fifth. */
-    private static final int MAX_DOWNWARD_STEPS = 20;
 
     /** 3,000 full clones per hour, and ten times that. */
     private static final List<Double> DEFAULT_FIXED_RATES = List.of(0.83, 8.3);
@@ -78,8 +74,7 @@ record MixScenarios(Testbed testbed) {
         Target target = testbed.loadPacktableTarget();
         double rate = findPeakRate();
         runDegraded(() -> {
-            MixResult result = lowerUntilSustained(
-                            target, offerMix(target, rate, LONG_RUN_UNIT_COUNT), LONG_RUN_UNIT_COUNT)
+            MixResult result = lowerUntilSustained(target, rate)
                     .orElseThrow(() -> new IOException("packtable sustains no rate for a long run"));
             testbed.getReport().addValue(LONG_RUN_RATE_METRIC, target.getName(), result.unitsPerSecond());
             reportRun("long mix", result);
@@ -161,26 +156,40 @@ record MixScenarios(Testbed testbed) {
         return rate;
     }
 
-    /** Steps up or down from {@code startRate}, and returns a sustained run that is one step below a failed run. */
+    /** Returns a sustained run one step below a failed run, or the highest sustained one of {@code --search-runs}. */
     private Optional<MixResult> searchRate(Target target, double startRate) throws IOException {
-        MixResult result = offerMix(target, startRate, MIN_SEARCH_UNIT_COUNT);
-        while (isSustained(result)) {
-            MixResult higher = offerMix(target, result.unitsPerSecond() * SEARCH_STEP_FACTOR, MIN_SEARCH_UNIT_COUNT);
-            if (!isSustained(higher)) {
-                return Optional.of(result);
+        Settings settings = testbed.getSettings();
+        Optional<MixResult> sustainedRun = Optional.empty();
+        boolean hasFailedRun = false;
+        double rate = startRate;
+        for (int run = 0; run < settings.maxSearchRunCount && (sustainedRun.isEmpty() || !hasFailedRun); run++) {
+            MixResult result = offerMix(target, rate, MIN_SEARCH_UNIT_COUNT);
+            if (isSustained(result)) {
+                sustainedRun = Optional.of(result);
+                rate *= settings.getSearchStepFactor();
+            } else {
+                hasFailedRun = true;
+                rate /= settings.getSearchStepFactor();
             }
-            result = higher;
         }
-        return lowerUntilSustained(target, result, MIN_SEARCH_UNIT_COUNT);
+        if (sustainedRun.isEmpty() || !hasFailedRun) {
+            testbed.getReport()
+                    .addNote(target.getName() + ": the search reached --search-runs, so its rate is a lower bound");
+        }
+        return sustainedRun;
     }
 
-    private Optional<MixResult> lowerUntilSustained(Target target, MixResult firstRun, int minUnitCount)
-            throws IOException {
-        MixResult result = firstRun;
-        for (int step = 0; step < MAX_DOWNWARD_STEPS && !isSustained(result); step++) {
-            result = offerMix(target, result.unitsPerSecond() / SEARCH_STEP_FACTOR, minUnitCount);
+    private Optional<MixResult> lowerUntilSustained(Target target, double startRate) throws IOException {
+        Settings settings = testbed.getSettings();
+        double rate = startRate;
+        for (int run = 0; run < settings.maxSearchRunCount; run++) {
+            MixResult result = offerMix(target, rate, LONG_RUN_UNIT_COUNT);
+            if (isSustained(result)) {
+                return Optional.of(result);
+            }
+            rate /= settings.getSearchStepFactor();
         }
-        return Optional.of(result).filter(this::isSustained);
+        return Optional.empty();
     }
 
     private boolean isSustained(MixResult result) {
@@ -199,7 +208,7 @@ record MixScenarios(Testbed testbed) {
     }
 
     private void runDegraded(Parallel.Task task) throws IOException {
-        if (testbed.getHosts().getFirst() instanceof PacktableHost packtable) {
+        if (!testbed.getSettings().isNodeDown && testbed.getHosts().getFirst() instanceof PacktableHost packtable) {
             packtable.runWithNodeDown(() -> {
                 Timing.sleep(FaultScenarios.ELECTION_ALLOWANCE);
                 task.run();

@@ -206,6 +206,17 @@ public final class Settings {
                     "Limits the mix scenario to these systems, and gives the first rate of each one's search. Default: all systems, from their closed-loop throughput.")
     public Map<SystemName, Double> searchStartRates = new EnumMap<>(SystemName.class);
 
+    @Option(names = "--search-step", paramLabel = "PERCENT", description = "The step between the rates of a search.")
+    int searchStepPercent = 8;
+
+    @Option(names = "--search-runs", paramLabel = "N", description = "The most runs of one search.")
+    public int maxSearchRunCount = 30;
+
+    @Option(
+            names = "--node-down",
+            description = "Kill a storage node before the first scenario. Default: only during the mix.")
+    public boolean isNodeDown;
+
     @Option(
             names = "--grace-seconds",
             paramLabel = "N",
@@ -223,6 +234,10 @@ public final class Settings {
 
     public Duration getRunDuration() {
         return Duration.ofSeconds(runSeconds);
+    }
+
+    public double getSearchStepFactor() {
+        return 1 + searchStepPercent / 100.0;
     }
 
     public Duration getGracePeriod() {

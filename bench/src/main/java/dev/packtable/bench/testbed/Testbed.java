@@ -88,6 +88,9 @@ public final class Testbed implements Closeable {
         pinProcesses(settings.serverCpus, settings.clientCpus);
         if (settings.systems.contains(SystemName.PACKTABLE)) {
             hosts.add(startPacktable());
+            if (settings.isNodeDown) {
+                getPacktable().killStorageNode();
+            }
         }
         if (!settings.systems.equals(Set.of(SystemName.PACKTABLE))) {
             hosts.add(startStockGit());
@@ -149,11 +152,15 @@ public final class Testbed implements Closeable {
     public List<Target> loadWarmTargets() throws IOException {
         for (Target target : loadTargets()) {
             if (warmSystems.add(target.getName())) {
-                // Stock git has only the page cache to warm.
-                warmUp(
-                        target,
-                        RequestKind.listUnitRequests(),
-                        settings.getWarmUpDuration().dividedBy(target.server() instanceof PacktableHost ? 1 : 12));
+                if (target.server() instanceof PacktableHost) {
+                    warmUpPacktable(target);
+                } else {
+                    // Stock git has only its caches to fill.
+                    warmUp(
+                            target,
+                            RequestKind.listUnitRequests(),
+                            settings.getWarmUpDuration().dividedBy(12));
+                }
             }
         }
         return targets;
@@ -288,6 +295,16 @@ public final class Testbed implements Closeable {
             Parallel.forEach(host.getProcessIds(), pid -> CpuAffinity.pinProcess(pid, serverCpus));
         }
         CpuAffinity.pinProcess(ProcessHandle.current().pid(), clientCpus);
+    }
+
+    /** Clones take most of the mix's time, so the mix alone sends too few small requests to compile their code. */
+    private void warmUpPacktable(Target target) throws IOException {
+        List<RequestKind> unit = RequestKind.listUnitRequests();
+        Duration half = settings.getWarmUpDuration().dividedBy(2);
+        runOnAllCpus(() -> {
+            warmUp(target, unit.stream().filter(kind -> !kind.isClone()).toList(), half);
+            warmUp(target, unit, half);
+        });
     }
 
     private static void warmUp(Target target, List<RequestKind> kinds, Duration duration) throws IOException {
