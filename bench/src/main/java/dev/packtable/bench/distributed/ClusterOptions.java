@@ -1,5 +1,6 @@
 package dev.packtable.bench.distributed;
 
+import dev.packtable.bench.host.FullHandshakeSocketFactory;
 import dev.packtable.testkit.client.Endpoint;
 import java.io.IOException;
 import java.net.URI;

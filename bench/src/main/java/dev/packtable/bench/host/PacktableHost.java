@@ -1,5 +1,7 @@
 package dev.packtable.bench.host;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.usage.ProcessUsage;
 import dev.packtable.testkit.client.Endpoint;
@@ -8,12 +10,26 @@ import dev.packtable.testkit.cluster.RestClient;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import javax.net.SocketFactory;
 
 /** A local packtable cluster as a system under test. */
-public record PacktableHost(LocalCluster cluster) implements RestGitHost {
+public record PacktableHost(LocalCluster cluster, SocketFactory socketFactory) implements RestGitHost {
     public static final int REPLICA_COUNT = 3;
     public static final String WRITTEN_BYTES_METRIC = "packtable_chunk_written_bytes_total";
+
+    /** Returns the host of a running {@code cluster}. With TLS, each of its clients' connections has a full handshake. */
+    public static PacktableHost connectToCluster(LocalCluster cluster) throws IOException {
+        JsonNode manifest = new ObjectMapper()
+                .readTree(cluster.getDirectory().resolve("cluster.json").toFile());
+        return new PacktableHost(
+                cluster,
+                manifest.hasNonNull("ca_file")
+                        ? new FullHandshakeSocketFactory(
+                                Path.of(manifest.get("ca_file").asText()))
+                        : SocketFactory.getDefault());
+    }
 
     @Override
     public String getName() {
@@ -22,7 +38,9 @@ public record PacktableHost(LocalCluster cluster) implements RestGitHost {
 
     @Override
     public List<Endpoint> getEndpoints() {
-        return cluster.getFrontends().stream().map(LocalCluster.Node::endpoint).toList();
+        return cluster.getFrontends().stream()
+                .map(node -> new Endpoint(node.endpoint().url(), node.endpoint().token(), socketFactory))
+                .toList();
     }
 
     @Override

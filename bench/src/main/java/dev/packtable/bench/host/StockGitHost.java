@@ -90,7 +90,7 @@ public final class StockGitHost implements GitHost, Closeable {
                             certificate,
                             "-keyout",
                             certificate.resolveSibling("key.pem"));
-            socketFactory = Endpoint.createTlsSocketFactory(certificate);
+            socketFactory = new FullHandshakeSocketFactory(certificate);
             tlsConfig = readResource("lighttpd-tls.conf");
         }
         Path configFile = Files.writeString(

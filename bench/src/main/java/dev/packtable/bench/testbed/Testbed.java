@@ -337,7 +337,7 @@ public final class Testbed implements Closeable {
         starter = new ClusterStarter(settings, cluster, settings.basePort + PEER_PORT_COUNT);
         resources.push(starter);
         starter.startCluster();
-        return new PacktableHost(cluster);
+        return PacktableHost.connectToCluster(cluster);
     }
 
     private StockGitHost startStockGit() throws IOException {

@@ -1,4 +1,4 @@
-package dev.packtable.bench.distributed;
+package dev.packtable.bench.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

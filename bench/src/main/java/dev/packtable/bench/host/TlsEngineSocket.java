@@ -1,4 +1,4 @@
-package dev.packtable.bench.distributed;
+package dev.packtable.bench.host;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;

@@ -1,4 +1,4 @@
-package dev.packtable.bench.distributed;
+package dev.packtable.bench.host;
 
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -13,13 +13,13 @@ import javax.net.SocketFactory;
 
 /**
  * Unconnected TLS sockets that never resume a session, like those of a new git process. They use BoringSSL, because the
- * JDK's elliptic curves would be most of a driver's CPU time. Thread-safe.
+ * JDK's elliptic curves would be most of a client's CPU time. Thread-safe.
  */
-final class FullHandshakeSocketFactory extends SocketFactory {
+public final class FullHandshakeSocketFactory extends SocketFactory {
     /** An engine that is not told its peer's host looks up no session. */
     private final SslContext context;
 
-    FullHandshakeSocketFactory(Path certificateFile) throws IOException {
+    public FullHandshakeSocketFactory(Path certificateFile) throws IOException {
         context = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.OPENSSL_REFCNT)
                 .trustManager(certificateFile.toFile())
