@@ -71,5 +71,5 @@ The polls' p50 was 5 and 33 ms, against 9 and 20, so those runs say nothing abou
 
 ## Next steps
 
-- The warm-up now [also fetches from stored repositories](small-request-cpu.md), and the ratio has not been measured since. Its pushes still see only small pools in memory.
+- [first-requests.md](first-requests.md) continues this, with reads of stored repositories and a pre-touched heap. The ratio is now 2.3.
 - A JDK that caches compiled code would replace most of this.

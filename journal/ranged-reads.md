@@ -91,7 +91,33 @@ took 1.01 and 0.92 s cold, and 0.55 and 0.54 s warm. A warm poll alone costs 2 t
 | Bytes of a shallow or filtered fetch over git's | 1.25 | Up to 1.02 on 23 incremental requests of django. See [shallow-fetch-deltas.md](shallow-fetch-deltas.md). |
 | Their cold CPU | Below git's | Above it on 4 of those 23, by up to 3.5 times. Git's times are from an earlier run. |
 
-A front end's first requests are in [compilation.md](compilation.md), and the cold blame in [batched-reads.md](batched-reads.md).
+A front end's first requests are in [first-requests.md](first-requests.md).
+
+### Large trees and distant storage, at 8a132e79
+
+One front end on 2 cores, after its warm-up, and 3 storage nodes ran with TLS on a busy machine. `DELETE /cache` preceded each cold request.
+
+A depth-1 fetch of one commit that edits one file alternated between two imported repositories, of 50,000 files in 3,021 directories and of 500,000 in 25,521. It had 6 objects and 630 bytes.
+These are medians of 100 fetches with their list of refs, in CPU milliseconds of all servers without the compiler, for two runs:
+
+| | 50,000 files | 500,000 files | Ratio (goal 1.25) |
+| --- | --- | --- | --- |
+| Through the front end that made the commit | 10.6, 12.9 | 10.7, 13.4 | 1.01, 1.03 |
+| Cold | 17.9, 22.3 | 25.3, 31.5 | **1.41, 1.42** |
+
+The cold miss is the tip index, which lists every directory. The larger repository's fetch reads 2.0 MB instead of 1.0, and building the index's table takes 25% of the front end's CPU instead of 6%.
+That is over half of the front end's extra time. Looking up only the changed path's trees would cost a round trip per level.
+
+A relay then added 50 ms to each round trip between the front end and storage, but none between storage nodes. Times run from the client's first request to the last byte, for seven cold requests each:
+
+| | Goal, s | Median (range), s | Round trips of the last request |
+| --- | --- | --- | --- |
+| Depth-1 clone of a generated history of 100,000 objects: 1,156 objects, 3 MB | 0.7 | 0.40 (0.39 to 0.52) | 5 |
+| Depth-1 clone of a tree of 100,000 files: 105,522 objects, 13 MB | 0.7 | 0.57 (0.57 to **0.88**) | 7 |
+| Depth-1 clone of django: 9,623 objects, 13 MB | | 0.75 (0.74 to 0.90) | 8 |
+| Blame of django's `query.py` | 5 | 3.5 (3.4 to 3.6) | 53 |
+
+A clone's list of refs takes two round trips before those. Without the delay, the clones took about 0.05, 0.1 and 0.1 s, and the blame 1.4 s.
 
 ### Depth-1 clones
 

@@ -82,4 +82,3 @@ each message wakes a thread whose code and data have left the processor's caches
 1. Each storage round trip wakes the JDK's timer thread twice, for the hedge delay: 3% of the sparse shape. A timer on the connection's event loop would wake nothing.
 2. A depth-1 update is 8% of the busy shape's requests and 9% of its CPU. A target whose previous version is known needs no sketch.
 3. Count the fleet's storage calls by caller: async-profiler does so with `event=dev.packtable.cluster.rpc.NettyTransport.startCall`.
-4. Measure the first 300 requests against the later ones on an idle machine again. Pushes, forwarding and the access log still meet code that the warm-up has not run with real data.

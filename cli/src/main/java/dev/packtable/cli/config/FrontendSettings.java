@@ -118,7 +118,7 @@ public record FrontendSettings(
                 "-XX:MaxHeapFreeRatio=100");
     }
 
-    /** Page faults can triple a GC pause that copies into unused regions. See journal/compilation.md. */
+    /** Page faults can triple a GC pause that copies into unused regions. See journal/first-requests.md. */
     boolean shouldPreTouchHeap(long heapBytes) {
         return !getWarmUpTime().isZero() && heapBytes <= MAX_PRE_TOUCHED_HEAP_BYTES;
     }
