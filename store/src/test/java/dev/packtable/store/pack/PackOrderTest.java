@@ -19,6 +19,7 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,7 @@ class PackOrderTest {
     }
 
     private void assertCloneHasStockOrder(RepositoryName name, ObjectId tip) throws IOException {
+        List<Long> deltaCounts = new ArrayList<>();
         for (boolean useOffsets : List.of(true, false)) {
             byte[] pack = StoreFixture.writePack(
                     fixture.store.open(name),
@@ -131,6 +133,11 @@ class PackOrderTest {
                     .map(EntryHeader::typeCode)
                     .contains(useOffsets ? OBJ_OFS_DELTA : OBJ_REF_DELTA)
                     .doesNotContain(useOffsets ? OBJ_REF_DELTA : OBJ_OFS_DELTA);
+            deltaCounts.add(entries.values().stream()
+                    .filter(header -> header.typeCode() == OBJ_OFS_DELTA || header.typeCode() == OBJ_REF_DELTA)
+                    .count());
         }
+        // With useOffsets, a delta is sent whole if the offset of its base was not kept.
+        assertThat(deltaCounts.getFirst()).isEqualTo(deltaCounts.getLast());
     }
 }
