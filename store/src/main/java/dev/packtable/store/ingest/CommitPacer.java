@@ -12,14 +12,14 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Keeps the commits of a pool near 500 a second, however many processes push into it. Thread-safe. Each commit costs the pool's Raft
+ * Keeps the commits of a pool near 200 a second, however many processes push into it. Thread-safe. Each commit costs the pool's Raft
  * group an entry, and every other process a segment. The interval between the commits of one process therefore grows with the number of
  * processes, which the newest segment records tell. See journal/group-commit.md.
  */
 final class CommitPacer {
     static final Duration MAX_INTERVAL = Duration.ofMillis(200);
 
-    private static final Duration INTERVAL_PER_PROCESS = Duration.ofMillis(2);
+    private static final Duration INTERVAL_PER_PROCESS = Duration.ofMillis(5);
     private static final int MAX_EXAMINED_SEGMENT_COUNT = 128;
 
     private final StoreServices services;

@@ -16,7 +16,6 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +47,7 @@ class CommitPacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "3, 0", "4, 2", "23, 40", "60, 114", "110, 200"})
+    @CsvSource({"0, 0", "3, 0", "4, 5", "23, 100", "60, 200"})
     void intervalGrowsWithTheOtherProcesses(int processCount, long expectedMillis) {
         publishFromOtherProcesses(processCount);
         publishSegment(pacer);
@@ -70,11 +69,11 @@ class CommitPacerTest {
     }
 
     private void publishFromOtherProcesses(int processCount) {
-        List<CommitPacer> others = Stream.generate(() -> new CommitPacer(services))
-                .limit(processCount)
-                .toList();
-        others.forEach(this::publishSegment);
-        others.forEach(this::publishSegment);
+        for (int i = 0; i < processCount; i++) {
+            CommitPacer other = new CommitPacer(services);
+            publishSegment(other);
+            publishSegment(other);
+        }
     }
 
     private void publishSegment(CommitPacer writer) {
