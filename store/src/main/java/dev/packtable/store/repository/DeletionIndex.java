@@ -66,15 +66,21 @@ record DeletionIndex(StoreServices services, MetadataTable metadata, IdRegistry 
     Stream<RepositoryState> streamDeleted(String prefix, String after, int pageSize, Predicate<Deletion> isSelected) {
         return NamePartitions.selectRange(prefix, after).stream()
                 .flatMap(range -> PARTITIONS.readPages(services.runtime(), metadata, range, pageSize))
-                .flatMap(page ->
-                        Parallel.map(services.runtime(), page, cell -> findDeleted(parsePointer(cell))).stream())
+                .flatMap(page -> Parallel.map(services.runtime(), page, this::findDeleted).stream())
                 .flatMap(Optional::stream)
                 // The pointer can have the times of a concurrent deletion that lost the race.
                 .filter(state -> isSelected.test(state.getRecord().getDeletion()));
     }
 
-    private Optional<RepositoryState> findDeleted(DeletionPointer pointer) {
-        return readMember(pointer).filter(state -> isTarget(pointer, state));
+    /** A deletion that lost a race with a detach can have overwritten {@code cell} with the member of the earlier pool. */
+    private Optional<RepositoryState> findDeleted(VersionedCell cell) {
+        DeletionPointer pointer = parsePointer(cell);
+        String position = cell.key().toStringUtf8();
+        return readMember(pointer)
+                .filter(state -> isTarget(pointer, state))
+                .or(() -> ids.findDeleted(pointer.getRepositoryId())
+                        .filter(state -> position.equals(
+                                getPosition(state, state.getRecord().getDeletion()))));
     }
 
     /** Removes the void pointers of {@code slice} that a crash has left, once their retention period has ended. */
@@ -105,9 +111,11 @@ record DeletionIndex(StoreServices services, MetadataTable metadata, IdRegistry 
         if (state.isEmpty()) {
             ids.releaseId(pointer.getRepositoryId(), MemberId.parse(pointer.getMemberId()));
         }
+        // The deletion can still commit until the record is replaced, so the record is checked first.
         if (state.stream()
-                .noneMatch(found -> isTarget(pointer, found)
-                        || found.getRecordVersion() == pointer.getDeletion().getRecordVersion())) {
+                        .noneMatch(found -> found.getRecordVersion()
+                                == pointer.getDeletion().getRecordVersion())
+                && findDeleted(cell).isEmpty()) {
             metadata.write(partition, List.of(), List.of(Mutation.deleteKey(cell.key())));
         }
     }

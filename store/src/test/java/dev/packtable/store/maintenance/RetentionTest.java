@@ -33,6 +33,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.QueueCells;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.DeletionPointer;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.Condition;
@@ -42,6 +43,7 @@ import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.StorageTime;
+import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -524,6 +526,38 @@ class RetentionTest {
         };
         assertThatThrownBy(() -> store.delete(FORK)).isInstanceOf(RepositoryNotFoundException.class);
 
+        runtime.advanceClock(RETENTION_PERIOD.minusHours(1));
+
+        assertThat(listDeletedNames()).containsExactly(FORK);
+    }
+
+    /** A delayed deletion overwrites the pointer like this if the record had the same version in the earlier pool. */
+    @Test
+    void pointerToTheMemberOfAnEarlierPoolDoesNotHideTheDeletedRepository() throws IOException {
+        ByteString earlierMemberId = ByteString.fromHex(store.open(FORK).getId());
+        store.runMaintenance(FORK, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
+        List<ByteString> partitions = new ArrayList<>();
+        table.writeListener = partition -> {
+            if (partition.toStringUtf8().startsWith("deleted_repository/")) {
+                partitions.add(partition);
+            }
+        };
+        store.delete(FORK);
+        ByteString partition = partitions.getFirst();
+        VersionedCell cell = table.read(partition, List.of(new RangeQuery(KeyRange.ALL, 0, 1)))
+                .cells()
+                .getFirst()
+                .getFirst();
+        DeletionPointer.Builder pointer =
+                DeletionPointer.parseFrom(cell.value()).toBuilder().setMemberId(earlierMemberId);
+        pointer.getDeletionBuilder().setPurgeEpochMillis(runtime.getEpochMillis());
+        table.write(
+                partition,
+                List.of(),
+                List.of(new Mutation.Put(cell.key(), pointer.build().toByteString())));
+        assertThat(listDeletedNames()).containsExactly(FORK);
+
+        // The sweep runs after the purge time of the pointer.
         runtime.advanceClock(RETENTION_PERIOD.minusHours(1));
 
         assertThat(listDeletedNames()).containsExactly(FORK);
