@@ -26,11 +26,14 @@ final class FaultInjector {
             this::saveOrRollBackDisk,
             this::saveOrRollBackDisk,
             node -> loseData(node, node::emptyDisk),
-            node -> loseData(node, node::replaceMachine),
+            node -> loseData(node, () -> replaceMachine(node)),
             this::loseTableFile,
             this::changeMembership,
             this::injectRareFault);
     private SimulatedNode nodeWithLostData;
+
+    /** The last process of the machine that was last replaced. */
+    private SimulatedProcess replacedProcess;
 
     FaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -101,9 +104,15 @@ final class FaultInjector {
         scheduleUndo(() -> store.syncNanos -= 300_000_000);
     }
 
+    private void replaceMachine(SimulatedNode node) {
+        node.replaceMachine();
+        replacedProcess = node.process;
+    }
+
+    /** An old disk in a new machine that has not started rolls back the watermarks too, which is outside the fault model. */
     private void saveOrRollBackDisk(SimulatedNode node) {
         Runnable restoreImage = diskImages.put(node, node.takeImage(false));
-        if (restoreImage != null) {
+        if (restoreImage != null && !node.process.equals(replacedProcess)) {
             loseData(node, restoreImage);
         }
     }
