@@ -123,7 +123,17 @@ record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry n
     }
 
     Optional<RepositoryState> findDeleted(String id) {
-        return findHolder(id, getTarget(id, readCell(id))).filter(RepositoryState::isDeleted);
+        return findDeleted(id, getTarget(id, readCell(id)));
+    }
+
+    /** Since {@code target} was read, a detach may have redirected the reservation and removed its pointer. */
+    private Optional<RepositoryState> findDeleted(String id, MemberId target) {
+        Optional<RepositoryState> holder = findHolder(id, target);
+        if (holder.isPresent()) {
+            return holder.filter(RepositoryState::isDeleted);
+        }
+        MemberId currentTarget = getTarget(id, readCell(id));
+        return currentTarget.equals(target) ? Optional.empty() : findDeleted(id, currentTarget);
     }
 
     /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */
