@@ -56,3 +56,8 @@ Manifests in parts would save writing it again, but the documented recovery scri
 3. Run 2 million repositories, a million cycles, and forks on several machines.
 4. GC folds the losses of members one after another, and keeps their IDs. Each slice of the sweep reads all references of a pool.
 5. The first backup of a pool of a million forks needs heap for all of them, and was not run.
+
+## The question for several machines
+
+One machine cannot say whether 10 million repositories, each with a push, fit storage nodes with 2 GiB of heap, what a request then costs against 100,000, and whether groups split under that load
+without a failed request. Nor can it give the fork rate of a cluster, or the time in which a restarted and an emptied node catch up at that size.
