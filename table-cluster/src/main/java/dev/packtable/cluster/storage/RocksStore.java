@@ -151,11 +151,14 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
                         .setCompressionType(CompressionType.NO_COMPRESSION);
             }
             case METADATA -> {
-                tableConfig.setCacheIndexAndFilterBlocks(true).setPartitionFilters(true);
+                // Each read checks every file of level 0, so their filters are pinned and need no cache lookup.
+                tableConfig
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPartitionFilters(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true);
                 options.useCappedPrefixExtractor(METADATA_FILTER_PREFIX_BYTES);
                 // A scan steps over each tombstone, so a file that has 60% of them is compacted early. A limit on
-                // adjacent
-                // tombstones would match the markers of WriteChain in every file.
+                // adjacent tombstones would match the markers of WriteChain in every file.
                 options.setCompressionType(CompressionType.LZ4_COMPRESSION)
                         .setLevel0FileNumCompactionTrigger(8)
                         .setMemtableWholeKeyFiltering(true)
