@@ -3,23 +3,28 @@ package dev.packtable.cluster.repair;
 import dev.packtable.cluster.content.ReplicaView;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.rpc.RpcException;
-import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes the replicas that this node has just been given or has lost writes of, one tablet at a time. An
+ * Completes the replicas that this node has just been given or has lost writes of, a few tablets at a time. An
  * acknowledged write may be on any two of three replicas, so it copies the union of two others.
  */
 public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+    /** A tablet's copy has one request in flight, so small cells take round trips and not bandwidth. */
+    private static final int MAX_CONCURRENT_TABLETS = 4;
 
     private final CellCopier copier;
     private final Predicate<String> reachability;
@@ -45,8 +50,21 @@ public final class CatchUp {
                 .toList();
         deferralNanos.keySet().retainAll(incomplete.stream().map(Tablet::getId).toList());
         running = true;
-        copier.scheduler.onSuccess(
-                Batches.runSequentially(incomplete, copier.scheduler, this::completeReplica), _ -> running = false);
+        Queue<Tablet> remaining = new ArrayDeque<>(incomplete);
+        CompletableFuture<?>[] copies = Stream.generate(() -> completeReplicas(remaining))
+                .limit(Math.min(incomplete.size(), MAX_CONCURRENT_TABLETS))
+                .toArray(CompletableFuture[]::new);
+        copier.scheduler.onSuccess(CompletableFuture.allOf(copies).thenApply(_ -> Done.DONE), _ -> running = false);
+    }
+
+    /** Takes one tablet after another from {@code remaining}, until that is empty. */
+    private CompletableFuture<Done> completeReplicas(Queue<Tablet> remaining) {
+        return Done.asFuture()
+                .thenComposeAsync(
+                        _ -> remaining.isEmpty()
+                                ? Done.asFuture()
+                                : completeReplica(remaining.remove()).thenCompose(_ -> completeReplicas(remaining)),
+                        copier.scheduler);
     }
 
     private CompletableFuture<Done> completeReplica(Tablet tablet) {

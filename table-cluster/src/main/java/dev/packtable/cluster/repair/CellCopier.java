@@ -69,6 +69,9 @@ public final class CellCopier {
     private final Counter copiedCells;
     private final AtomicLong spaceDeferralCount = new AtomicLong();
 
+    /** When all copied bytes are within {@link #MAX_BYTES_PER_SECOND}. Confined to the scheduler. */
+    private long rateLimitEndNanos;
+
     /** {@code abandonedPeers} accepts the peers whose copies an operator has given up. It runs on {@code scheduler}. */
     public CellCopier(
             ContentReplicas replicas,
@@ -86,6 +89,7 @@ public final class CellCopier {
         this.workers = workers;
         this.caller = caller;
         this.copiedCells = meters.counter("packtable.node.repaired.cells");
+        this.rateLimitEndNanos = scheduler.getNanoTime();
     }
 
     /** Returns whether the free space is below this copier's limit, which may lie within the reserved space. */
@@ -260,10 +264,14 @@ public final class CellCopier {
         return replicas.write(tablet.getId(), tablet.getEpoch(), write.build());
     }
 
-    /** Waits at least as long as the step took, so repair slows down by itself when either node is busy. */
+    /**
+     * Waits at least as long as the step took, so repair slows down by itself when either node is busy. Concurrent copies share
+     * the rate limit. Must be called on the scheduler.
+     */
     CompletableFuture<Done> pause(long stepStartNanos, long copiedBytes) {
         long rateNanos = TimeUnit.SECONDS.toNanos(copiedBytes) / MAX_BYTES_PER_SECOND;
-        long stepNanos = scheduler.getNanoTime() - stepStartNanos;
-        return scheduler.sleep(Duration.ofNanos(Math.max(rateNanos - stepNanos, stepNanos)));
+        rateLimitEndNanos = Math.max(rateLimitEndNanos, stepStartNanos) + rateNanos;
+        long nowNanos = scheduler.getNanoTime();
+        return scheduler.sleep(Duration.ofNanos(Math.max(rateLimitEndNanos - nowNanos, nowNanos - stepStartNanos)));
     }
 }
