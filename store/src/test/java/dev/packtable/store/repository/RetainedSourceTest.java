@@ -32,6 +32,7 @@ import dev.packtable.table.KnownIssue;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RepairReport;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -204,6 +205,36 @@ class RetainedSourceTest {
             }
 
             assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void deletedRepositoryIsRestoredBesideTheRedirectOfItsIdAtAnyTableCall() throws IOException {
+        AtomicInteger callCount = new AtomicInteger(1);
+        for (int callIndex = 0; callIndex < callCount.getAndSet(0); callIndex++) {
+            createFork();
+            String id = fixture.store.open(FORK).getId();
+            MetadataTable withoutIdWrites = (MetadataTable) Proxy.newProxyInstance(
+                    MetadataTable.class.getClassLoader(),
+                    new Class<?>[] {MetadataTable.class},
+                    (_, method, arguments) -> {
+                        if (method.getName().equals("write")
+                                && ((ByteString) arguments[0]).toStringUtf8().startsWith("repository_id/")) {
+                            throw new UnavailableException("no quorum");
+                        }
+                        return method.invoke(getMetadata(), arguments);
+                    });
+            detachFork(createStore(new Tables(fixture.chunks, fixture.objectIndex, withoutIdWrites)));
+            fixture.store.delete(FORK);
+            int sweepCallIndex = callIndex;
+
+            try (RepositoryStore store = fixture.createHookedStore(() -> {
+                if (callCount.getAndIncrement() == sweepCallIndex) {
+                    runSweep(createStore(fixture.tables));
+                }
+            })) {
+                assertThat(store.getDeleted().restore(id, null, _ -> {})).isPresent();
+            }
         }
     }
 
