@@ -13,7 +13,7 @@
 ## Still open
 
 With that fix, clients still abandoned some requests after 60 s at a load average of over 200. With three chaos seeds on 8 cores, so did some in four of nine seeds within four minutes.
-Thread dumps and the request log showed no stuck holder: a GC or compaction made up to 550 round trips under the lease, each of 20 to 80 ms.
+Thread dumps and the request log showed no stuck holder: a GC or compaction made up to 550 round trips, its polls included, each of 20 to 80 ms.
 
 | Change | Gain |
 | --- | --- |
@@ -21,7 +21,7 @@ Thread dumps and the request log showed no stuck holder: a GC or compaction made
 | The waiters of one front end form a queue, and only the first polls. | No overtaking within a front end. Not timed alone. |
 | GC reads all headers in one batch and the pool only before a rewrite, and stale static packs are read in parallel. | Table calls of those steps fell from 43 to 10 per request, and of the whole request from 98 to 74, in one run each of 88 and 46 requests under the chaos workload. |
 
-With one seed on 8 cores and the first two changes, the slowest of 1,585 requests took 46 s. The 14 slowest all overlapped faults, after which a lease can take 15 s to expire.
+With one seed on 8 cores and the first two changes, the slowest of 1,585 requests took 46 s. The seven slowest of each of those two seeds all overlapped faults, after which a lease can take 15 s to expire.
 No old run had that load, so this does not measure a gain.
 
 Front ends still overtake each other, and a saturated machine can still exceed 60 s. A queue in the table would need a new kind of cell. Letting one run answer all equal
