@@ -1,7 +1,33 @@
 # Millions of repositories, and many retained forks
 
-[Capacity](../docs/capacity.md#millions-of-repositories) has the figures. Two million repositories were not reached: both runs ended at their time limits, with 1.29 million on three
+These are the runs on one machine. [Several machines](ten-million-repositories.md) later held 10 million. Two million repositories were not reached here: both runs ended at their time limits, with 1.29 million on three
 nodes and 1.62 million on one, each beside a million forks.
+
+## The figures
+
+One run on 32 AMD EPYC cores (f4d2ef25), with one storage node and four front ends of 2 GiB of heap each. The small size is 100,000 repositories with one push each and a pool of 100,000 forks.
+The large size is 1.62 million and 1 million. 64 clients chose repositories uniformly, for up to 3 s per row. CPU time omits the compiler.
+
+| Request | CPU ms of front ends + storage, small | Large | Ratio | p99 ms, small | Large |
+| --- | --- | --- | --- | --- | --- |
+| Create | 0.65 + 0.38 | 0.63 + 0.97 | 1.55 | 25 | 21 |
+| Fork | 1.03 + 0.47 | 0.85 + 0.70 | 1.03 | 27 | 33 |
+| Push | 2.82 + 1.12 | 2.60 + 1.81 | 1.12 | 41 | 39 |
+| Push to a fork | 1.98 + 0.63 | 1.60 + 1.01 | 1.00 | 53 | 52 |
+| Poll | 0.51 + 0.21 | 0.46 + 0.42 | 1.22 | 12 | 8 |
+| Poll of a fork | 0.52 + 0.18 | 0.46 + 0.40 | 1.23 | 17 | 17 |
+
+The front ends were less warmed up at the small size, which lowers the ratios. The storage node's share grows 1.5 to 2.6 times.
+
+| | Small | Large |
+| --- | --- | --- |
+| Create and push while loading: per second, CPU ms, kB written | 5,079, 2.9, 9.4 | 4,160, 3.8, 15.1 |
+| Fork while loading: per second, CPU ms, kB written | 12,569, 0.70, 2.2 | 8,387, 0.92, 3.6 |
+| Live heap and resident anonymous memory of the storage node | 173 MB, 1,456 MiB | 176 MB, 1,817 MiB |
+| Metadata and content on disk | 158 and 142 MiB | 1,685 and 1,454 MiB |
+
+No poll of an unrelated repository took over 413 ms, and all processes restart in under 6 s. Three storage nodes on that machine created 10,900 forks a second at 100,000, and 7,600 at a million. With 1.29 million
+repositories more, and beside 1,000 pushes a second, a killed node was ready 11 s after its start. An emptied one, with 2.3 GiB to copy, was not ready after 80 s. No push failed.
 
 ## Why a fork and a poll grew with the pool
 
@@ -26,7 +52,7 @@ on the same data of three nodes. CPU ms of all processes; the first of three run
 
 Cached single keys no longer get a range of their own, and ranges compare as arrays. That took a cold poll from 0.13 to 0.12 ms of storage CPU, which is within the noise.
 
-**Bytes written miss the goal of 1.25 times**, at 1.6. The likely cause is the further level of the Raft store's compaction, which was not measured. On three nodes a create and push went from 37 to
+**Bytes written miss the goal of 1.25 times**, at 1.6. The cause, [measured later](ten-million-repositories.md#why-the-costs-grow), is compaction. On three nodes a create and push went from 37 to
 61 kB and from 4.8 to 6.0 ms, and a fork from 6.5 to 10.2 kB and from 1.1 to 1.6 ms. Measurements of a few seconds after a load include its compactions, so their bytes mean nothing.
 
 ## Retained forks
@@ -42,6 +68,8 @@ One node and one front end on a saturated machine ran 276,789 cycles of fork, pu
 A page of deleted repositories took at most 149 ms, and an unrelated poll 158 ms. Purging kept pace, no maintenance task failed, and the content store ended at 1 MiB. The Raft store ended at 93 MiB: 830,370 events, the name
 filters and its log. It also had 858 pointers and 3,709 progress cells, probably deleted since their groups' last checkpoints; that was not verified.
 
+With 277,000 retained forks, a deleted fork's objects were removed after 51 s, of which 15 s were the grace period. After all had expired, the events took 155 MB before compression, and the filters under 5 MB.
+
 The simulation found that GC could run in the new pool of a detach that had lost its lease, and free copied retained history. GC now waits for the marker to go.
 
 ## Backup
@@ -51,13 +79,6 @@ Manifests in parts would save writing it again, but the documented recovery scri
 
 ## Next steps
 
-1. An emptied node was not ready after 80 s with 2.3 GiB. Profile the snapshot transfer and `CellCopier` with small cells.
-2. The storage CPU of a create grows 2.6 times, unprofiled. Try a larger memtable or tiered compaction for the Raft store, and fewer keys: each cell also has one by version.
-3. Run 2 million repositories, a million cycles, and forks on several machines.
-4. GC folds the losses of members one after another, and keeps their IDs. Each slice of the sweep reads all references of a pool.
-5. The first backup of a pool of a million forks needs heap for all of them, and was not run.
-
-## The question for several machines
-
-One machine cannot say whether 10 million repositories, each with a push, fit storage nodes with 2 GiB of heap, what a request then costs against 100,000, and whether groups split under that load
-without a failed request. Nor can it give the fork rate of a cluster, or the time in which a restarted and an emptied node catch up at that size.
+1. Run 2 million repositories on one machine, and a million cycles.
+2. GC folds the losses of members one after another, and keeps their IDs. Each slice of the sweep reads all references of a pool.
+3. The first backup of a pool of a million forks needs heap for all of them, and was not run.
