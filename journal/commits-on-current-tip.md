@@ -33,11 +33,20 @@ One run of 87762dd on 32 idle cores, with 3 front ends, 3 storage nodes, no TLS,
 | Merges of 6,000 topics with one file each | 304, 366 | 304 / 1,330, 274 / 312 |
 
 **Merges missed the goal.** The leader looked up and read, one merge after another, the subtrees that another front end had changed since the call's
-arrival. It now reads the directories of the whole chain in one batch per level, which has not been timed. The first merge on the caller's thread doubles a call's CPU, and its gain was not measured by itself.
+arrival. It now reads the directories of the whole chain in one batch per level. The first merge on the caller's thread doubles a call's CPU, and its gain was not measured by itself.
+
+The same set-up, once, shortly before 0.4.0, in periods of 4 to 5 s. The first period of each kind ran code that was not compiled yet.
+
+| | Calls a second | p50 / p99, ms |
+| --- | --- | --- |
+| Commits of one file | 540, 693, 723 | 169 / 482, 142 / 193, 137 / 172 |
+| Merges | 429, 551, 530 | 187 / 1,090, 183 / 228, 187 / 214 |
+
+**Warm merges now meet the goal, narrowly.** In a profile on 8 busy cores, the leader's serial work was 22% of the front ends' CPU: 9% for the push and its pack, 8% for the merges, and 2% for the lock.
 
 ## Next steps
 
 - The front ends of one ref take turns, so many of them make the chains short. Forwarding these calls to one front end would keep them long.
-- Time the merges again.
+- Time the merges for minutes, and with TLS.
 - Chains of merges from different forks need a push with several sources.
 - The chains are tested in `CurrentTipApiTest`, and those of commits in the chaos run. Merges are not in the chaos run, and neither kind is in the store's simulation.

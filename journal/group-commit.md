@@ -132,10 +132,37 @@ I also guessed that 4 event loops limited a front end. With 9, a connection take
 
 With the `busy` workload on 96 front ends of 2 cores, this pacing and the table's bounded reads together ended the collapse: 1,000 pushes a second held, and 3,000 offered gave 1,740. The pool's index tablet was the limit.
 
+## Where the 32 cores go
+
+The first command above, with 35 s of warm-up and 10 s measured, shortly before 0.4.0. Two runs gave **4,170 and 4,660 pushes a second, at 3.8 and 3.4 ms** of server CPU, with a p50/p99 of 116/222 and 104/196 ms.
+The table is of the second. The processes' cores are from the scheduler's counters over 5 s, and their parts from a profile of the next phase.
+
+| | Cores | ms per push | Parts, in cores |
+| --- | --- | --- | --- |
+| Clients | 8.2 | 1.7 | TLS 3.0, sockets 2.0, parking and waking threads 1.1, building packs and the rest 2.1 |
+| Front ends | 11.7 | 2.5 | The push, with zlib, hashing and its batch 3.4; TLS 2.8; sockets 1.3; Netty 1.1; parking and waking 0.9; GC 0.5; maintenance 0.2; the rest 1.5 |
+| Storage nodes | 4.3 | 0.9 | RocksDB and its system calls 2.5, the table's code 1.0, the rest 0.8 |
+| Waiting for disk; stolen | 1.0; 0.6 | | |
+| Idle | 6.4 | | |
+
+**5,000 is missed, and a fifth of the cores stay idle while threads are ready to run.** With no idle core, 5.1 ms per push would give 6,200. At any time, about 11 of the clients' threads and 12 of the front ends' were waiting for a core.
+
+| Suspect | Measurement |
+| --- | --- |
+| The disk, which is 70% busy | With all data in tmpfs: 4,600 a second, and 19% idle. |
+| One saturated thread | None of the listed ones used over 0.31 of a core. A content store's committer was runnable for 59% of the time and in disk wait for 30%, but in tmpfs it slept for 56%, at the same rate. |
+| Too few writers | 1,024 got 3,430 a second, in a phase of 6 s after the profile. |
+
+What remains is that work arrives in bursts, one per batch, or that this virtual machine is slow to move a woken thread to an idle core. The two were not told apart. No cheap gain was found: in a profile on 8 cores, no step of a push had over 3.5% of a front end.
+TLS and sockets take 9 cores, half of them the clients', and a new connection per push is the workload's rule.
+
+**Beside forks and clones.** 256 writers pushed files of 100 bytes without TLS over open connections, in one run. Four clients forked the repository 12 times a second for three periods of 8 s. In the last, stock git also made two mirror clones of 274 MB.
+The five measured phases of 8 s had 5,320 to 5,560 pushes a second. Those periods were not aligned with the phases, but fell mostly into two of them, so the cost is at most about 5%.
+
 ## Next steps
 
-- Repeat the comparison with the limit of 24, and the runs on 128 cores. The goal of 15,000 a second has not been tested since these changes.
-- Pushes that wait for slow reads are not refused: those on 96 front ends took 3 to 7 s. Only a backlog of batches is.
+- Trace the scheduler during the run on 32 cores, to tell bursts from slow wake-ups.
+- In the profile on 8 cores, one major compaction searched random files for deltas, with 22% of the front ends' CPU. It had probably started before the pool counted as saturated.
 - A push that outlasts two merges of the overlay retries. On a starved machine, with 400 ms per storage call, lone commits were attempted twice as often as pushes succeeded. The merge interval should follow the pushes' duration.
 - A thin push looks up each base in the index, and reads 155 to 270 kB of chunks on 96 front ends. [push-reads.md](push-reads.md) traces those reads.
 - A pool's index rows are adjacent. Spreading them by key would cost each small pool's push several calls, so it needs splits by load.

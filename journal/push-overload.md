@@ -50,6 +50,5 @@ and the mean batch had only 5.6 pushes. The servers refused nothing, although pu
 
 ## Next steps
 
-- Repeat with an interval of 2 ms per process in `CommitPacer`, since batches of 41 pushes are larger than they need to be.
-- A pool's cost per request rises with the number of front ends that follow it, and so asks for more of them. Leave that part out of `PoolLoad`.
+- A shorter interval in `CommitPacer`, the end of forwarding and refusals are [taken up separately](pushes-that-wait-for-reads.md).
 - A client's load balancer must avoid a starved front end. Nothing in the product moves its pushes once forwarding has ended.

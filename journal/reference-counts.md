@@ -50,6 +50,9 @@ The second has all other changes since the release too.
 | Pushes a second in the mix | 13, 20, 18 | 867, 1,051, 855 |
 | Front-end CPU of a push with its advertisement, ms | 269, 231, 227 | 57, 45, 50 |
 
+Shortly before 0.4.0, one run on such a machine had a million refs, 128 clients without TLS, and two rounds of phases of 4 s. It took 4,710 and 4,870 branch creations a second. The rate beside one deletion a second was
+0.98 and 1.01 of that, and the mix 1.00 and 1.04, for a goal of 0.8.
+
 **The ref log was never archived.** With 2 million refs, `RefLog.archiveCells` took a quarter of the CPU, and each push wrote 0.6 to
 3.5 MB. An archive required an unchanged repository record, which every merge of the overlay rewrites. So it failed, after copying a
 backlog that only grew. It now requires that the last of its cells still exists. With c6f8a77 a push wrote 44 to 53 kB. That

@@ -55,7 +55,7 @@ The nodes were arbitrary, and not chosen to lead the largest pool. Packet loss t
 | 50,000 polls | 49,900 | 22/92 | 0.46 | 53/246 |
 | 100,000 polls | **90,700**; the rest dropped by the drivers | 148/703 | 0.31 | 179/583, with 15% dropped |
 
-At 3,000 pushes, 19,300 requests waited while the front ends were 67% idle. The busiest storage node, at 83%, had both a replica of the pool's Raft group and a part of its index, which had spread over at least 14 nodes.
+At 3,000 pushes, 19,300 requests waited while the front ends were 67% idle. The busiest storage node, at 83%, had a part of the pool's index, of which [only five nodes read rows](pushes-that-wait-for-reads.md) during that phase.
 It was not profiled. Front ends read 220 kB of chunks per push, and 146 maintenance tasks ran at once. Pushes that wait for reads are not refused.
 At 100,000 polls the drivers were a limit, and the busiest storage node was at 61%.
 
