@@ -136,7 +136,7 @@ The two older checkers ran 3 seeds on b2a098fa. The extended one ran 39 on five 
 | The response of an undelete had other settings | 1, seed 25 | It included a concurrent `PATCH`. The new model had compared it at the instant of the restore. | The model compares it at any instant of the request |
 | A restore succeeded after `gc` | 1, seed 38 | The ID was an `old_id` of the log, and a descendant was lost after the `gc`. The manual permits that. | The model permits exactly that |
 
-The last seven rows changed the checker, and no second tester has reviewed those changes. Each accepts a response only with its documented cause in the record, and
+The last seven rows changed the checker, and [a second model reviewed](#review-of-the-changed-checker) those changes. Each accepts a response only with its documented cause in the record, and
 the final checker still reports the two bugs and the ref log page in their records. With 4 front ends, the checker also accepts a fault of any front end as the cause of a failed push or
 fetch, since the record does not show where it was forwarded.
 
@@ -144,6 +144,18 @@ A wrong guess: the incomplete copy first looked like a bug of its own, a deletio
 
 Retention made the search slow, because deleted repositories kept their ambiguous states: one record was not decided after 8 minutes. Dropping what no later request observes, and applying
 each write as late as possible, brought that to 10 s.
+
+## Review of the changed checker
+
+A second model, which wrote neither packtable nor the checker, compared the checker with its predecessor and the manual. **No change lets a lost write, a wrong answer or a leak pass.** A newly accepted refusal must still have
+no effect, a restore may name only what its own repository has lost, and the faster search tries a subset of the former orders. The manual has each newly accepted response, with the one exception below. Four checks are less strict:
+
+| Less strict | Effect on the final runs |
+| --- | --- |
+| With 4 front ends, a fault of any of them excuses a failed push, fetch or clone. The manual forwards no clone, and serves a request locally if the peer is draining. | Without that rule, seeds 7003 and 7007 have 26 more violations, all of pushes. 14 had an unknown outcome while another front end was killed. 12 were refused after the request timeout while another was cut off from storage, which [the manual](../docs/affinity.md#failures) did not list, and now does. |
+| The feed may have more `restored` events than there were restores. | In each of the ten records, their count equals that of the acknowledged restores. |
+| A refusal for a lease or a push pause needs a fault, but not the request timeout before it. | Not checked |
+| Any failed `gc` may have ended retention, even one that reached no front end. The manual says so only of a request that has started. | Not checked. It could hide only an early end of retention that coincides with such a request in the same pool. |
 
 ## Next steps
 
