@@ -112,7 +112,7 @@ No log line marks a split, so their durations are unknown. The order of events w
 | --- | --- | --- | --- | --- |
 | Without; with | 1,550; 1,410 | 831; 732 | 384; 316 | 658; 614 |
 
-**Four content tablets catch up at once**, and share the limit of 100 MB/s. The same node was emptied again, with more data and newer JVMs on its peers. Its content took 130 s instead of 302, and the pushes' p99 was 90 ms.
+**Four content tablets catch up at once**, and share the limit of 100 MiB/s. The same node was emptied again, with more data and newer JVMs on its peers. Its content took 130 s instead of 302, and the pushes' p99 was 90 ms.
 The large pool's snapshot arrived more slowly, in 73 s instead of 30, and was a fifth larger. **The gain in readiness was not measured.** The Raft store was still catching up when the load for the splits began, after 155 s,
 and beside that load the node was ready after 287 s. The test of the shared limit first compared the copy's duration, and passed without the limit; it now checks the peak rate.
 
