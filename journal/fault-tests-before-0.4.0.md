@@ -46,6 +46,20 @@ The scan of the log looks past 16 KiB of expired records. Behind more delayed re
 
 Half of the full runs and of the power losses used SHA-256. Eleven more seeds were stopped after 5 or 14 minutes, since nine of them shared a machine with two others and would have taken an hour.
 
+## The release candidate
+
+Each check ran once on d44eecab, the last change to the product, with seeds that had never been used.
+
+| Run | Result |
+| --- | --- |
+| Chaos, all faults: seeds 90001 to 90020, 11 with SHA-256, each on its own machine of 8 cores | All passed, in 17 to 28 minutes. They had 940 faults, 3.3 million operations, 385,487 acknowledged pushes and 333,215 verified clones. |
+| Power loss after 2 minutes of load: 91001 and 91002, one with SHA-256 | Both passed, with 1,090 and 1,020 acknowledged pushes. |
+| Store simulation, seeds 600001 to 610000 | **Seed 604975 failed.** Nothing was lost, and no data was wrong. |
+
+In that seed a fetch was cancelled, and its repository and pool were deleted. The pack writer takes every `UnavailableException` for a possible relocation, and so read the pool, and reported "pool was deleted"
+instead of "the request was cancelled". The checker allows that error only after the grace period. With `|| RequestCancellation.isCancelled()` in the first condition of `Relocation.planRemainder`, the seed passes.
+That line is not in the release. Only the text of an error to a departed client differs, and a change to the product would have voided the other checks. The check and the seed are unchanged.
+
 ## What remains
 
 - The last bug first appeared after about 200,000 store seeds, so rarer ones probably remain. Five of the seven were in undo.
