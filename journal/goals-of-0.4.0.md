@@ -37,8 +37,8 @@ A unit is that of [the hosting mix](../docs/benchmark.md#the-workload). The flee
 | The same for an uncached depth-1 clone: 0.4 | [0.59](streamed-packs.md#the-third-pass) | 8d4bda49 | **Missed** | Of 3.47 s per GB, those three take 1.55, the tree walk 0.27, and wake-ups, prefetch, GC and idle work 1.14. |
 | Production configuration: CPU per unit over git's, 0.17 | PENDING | | | |
 | The same: sustained rate over git's, 10 | PENDING | | | |
-| CPU per unit on the fleet at 10x: 3.5 s | [8.3 s, and 7.0 on warm JVMs](where-the-time-goes-with-follower-reads.md#the-mix) | d149bab2 | **Missed** | The hardware's limit on those machines is 3.2 s. At 30x, TLS, sockets and SHA-1 were 37% of a front end's CPU. |
-| The fleet keeps every limit at 30x | [10x for 45 s on warm JVMs; not 20x](where-the-time-goes-with-follower-reads.md#the-mix) | d149bab2 | **Missed** | At 30x, 578 of 1,200 requests waited for a core or a CPU permit. The cloning clients and the network's tunnels took 38% of the front ends' cores. |
+| CPU per unit on the fleet at 10x: 3.5 s | [9.3 s with empty caches, and 6.8 later](where-the-time-goes-0.4.0.md#the-mix) | d44eecab | **Missed** | The hardware's limit on those machines is 2.9 s. At 30x, TLS, sockets and SHA-1 were 42% of a front end's CPU. |
+| The fleet keeps every limit at 30x | [None did; 10x missed only the polls' p99, with 115 ms](where-the-time-goes-0.4.0.md#the-mix) | d44eecab | **Missed** | At 30x, 664 of 1,400 requests waited for a core or a CPU permit. The cloning clients and the network's tunnels took 39% of the front ends' cores, and the hypervisor 9%. |
 | What ends the search toward 50x | [At 50x, 24,147 requests failed or were dropped](where-the-time-goes-on-the-fleet.md#the-mix) | c01f6117 | Answered | The front ends' machines were 12% idle, and the clients and tunnels took 43%. |
 | CPU per GB of an uncached pool of 20 GB, over one of 2 GB: 1.25 | [About 1.0](large-pool.md#clones), with the storage nodes' share estimated | 82446e63 | Met | |
 | Its compaction and GC fit a front end of 4 GiB | [3.1 GB resident](large-pool.md#maintenance) | 82446e63 | Met | No partly dead segment was rewritten at this size. |
@@ -83,8 +83,8 @@ Each storage node has 2 GiB of heap. The ratios are of 10 million repositories a
 | Their server CPU: 4 ms each | [3.8 and 3.4 ms](group-commit.md#where-the-32-cores-go) | f981acac | Met | |
 | Writers on 128 server cores for 60 s: 15,000 a second, p99 under 500 ms | [12,100 for 30 s, p99 1,880 ms, 1.1% refused](push-overload.md#on-128-cores) | f30f78bd | **Missed** | With 3,072 writers, 2,710 requests waited for a batch or for storage. Pacing spaces a front end's commits by 100 ms, and the leader's node was 80% busy. One starved front end set the p99. |
 | The same for 10 minutes, with files of 100 bytes | | | **Not run** | |
-| Pushes through all front ends of the fleet: 3,000 a second | [1,000 hold. 3,000 offered gave 2,200.](where-the-time-goes-with-follower-reads.md#one-repository) | d149bab2 | **Missed** | [Three nodes were saturated by the pool's index](pushes-that-wait-for-reads.md#problem), at 60,000 to 68,000 rows a second, and three by sending 52 to 82 MB/s. |
-| Polls of one moving repository on the fleet: 100,000 a second, none stale | [50,000 hold. 100,000 offered gave 90,700, p99 703 ms.](where-the-time-goes-with-follower-reads.md#one-repository) | d149bab2 | **Missed** | The drivers dropped the rest. The busiest storage node was at 61%, so the servers' limit was not measured. |
+| Pushes through all front ends of the fleet: 3,000 a second | [1,500 are served, at a p99 of 1.1 s. 3,000 offered gave 2,100.](where-the-time-goes-0.4.0.md#pushes-into-one-repository) | d44eecab | **Missed** | The pool's three Raft replicas spend 29% to 49% of their CPU on finding the changes that each front end lacks, on one thread. |
+| Polls of one moving repository on the fleet: 100,000 a second, none stale | [50,000 hold. 100,000 offered gave 90,700, p99 703 ms.](where-the-time-goes-with-follower-reads.md#one-repository) | d149bab2 | **Missed** | The six drivers, which dropped the rest. The front ends held 1,330 requests, which is 15 ms each, of the 175 ms that the clients saw. They were 68% idle, so the servers' limit is not known. |
 | API commits or merges with `on_current_tip`, from 100 writers: 500 a second | [Once warm, 693 and 723 commits; 551 and 530 merges](commits-on-current-tip.md#measurements), in periods of 4 to 5 s | f981acac | Met without TLS | The first period of merges had 429. |
 | Forks and clones cost the writers at most a fifth of their rate | [At most about 5%](group-commit.md#where-the-32-cores-go) | f981acac | Met without TLS | |
 | Each push of a batch has its own outcome | [23,991 pushes in 10,126 batches, under faults](promise-check-0.4.0.md#final-runs) | d44eecab | Met | |
@@ -99,8 +99,8 @@ Each storage node has 2 GiB of heap. The ratios are of 10 million repositories a
 | With one slow or partly reachable node, no request fails, and p99 is within twice the healthy one | [At most 1.6 times in 12 scenarios; none of 75,000 failed](slow-nodes.md#results) | 41ebfe3a | Met | One had 3.1 before a fix. In the simulation, [a client in the leader's zone that cannot reach it](slow-nodes.md#missed) misses it. |
 | These faults are in the simulation and the chaos run | [`GrayFailureTest`; `SLOW_NODE`, `SLOW_DISK`, `DELAY`, `CUT_FROM_FRONTENDS`](test-workloads.md) | | **Partly met** | The chaos run has no fault that limits a link's bandwidth. |
 | The same on the fleet at 10x, with three such nodes | [0.8 to 1.4 times; no request failed](where-the-time-goes-with-follower-reads.md#three-slow-storage-nodes) | d149bab2 | Met | The nodes were not chosen to lead the largest pool. |
-| The same with 2% packet loss to one zone | | | **Not run** | [In the simulation](slow-nodes.md#packet-loss), a read's p99 is 11 ms instead of 1.4, because the least hedge delay is 10 ms. |
-| With zones 25 ms apart, losing one fails no request | | | **Not run** | |
+| The same with 2% packet loss to one zone | [0.8 to 1.2 times; no request failed](where-the-time-goes-0.4.0.md#packet-loss-and-distant-zones) | d44eecab | Met | The network's packets are large. [In the simulation](slow-nodes.md#packet-loss), a single read misses it. |
+| With zones 25 ms apart, losing one fails no request | [None of 42,400 failed](where-the-time-goes-0.4.0.md#packet-loss-and-distant-zones) | d44eecab | Met for its storage nodes | The zone's front ends stayed up. |
 | At 3 times the sustained rate for a minute, a small request is served or refused within 1 s at p99 | [Served 569 ms, refused 485](tenant-isolation.md#overload), on one front end of 2 cores | 2214f7e2 | Met | At 3.75 times, the p99 was 0.7 to 3.4 s. |
 | Goodput is 0.9 of the sustained rate, and the limits hold again after 10 s | [1.7; p99 40 ms in the first 5 s](tenant-isolation.md#overload) | 2214f7e2 | Met | |
 | Beside a subject's clones or pushes at 10 times the capacity, another's p99 is within twice its idle one | [On 2 cores, 15 and 14 ms against 8.4. On 4, 19 and 203 against 5.5.](tenant-isolation.md#a-subject-that-floods-the-front-end) | 2214f7e2 | **Missed** on 4 cores | Cause not measured; that machine was busy. The clones on 2 cores were only 7 times the capacity. A flood of pushes from the polls' own address fails half of them. |

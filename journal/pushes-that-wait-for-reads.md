@@ -82,7 +82,7 @@ The fleet's 146 maintenance tasks were 0.8 per front end, and 1.9 at most, while
 
 ## Next steps
 
-1. Repeat 3,000 pushes a second on the fleet, after two minutes at 1,500 that let the index spread.
+1. [On the fleet](where-the-time-goes-0.4.0.md#pushes-into-one-repository), the index spread, but the pool's Raft replicas then were the limit, and pushes still waited for up to 28 s.
 2. Count the wait for the first read, and refuse at the advertisement with a status that the sender relays.
 3. Read a compaction's external bases as slices, also beyond 1,024 of them.
 4. Time the pacer's interval on several machines with idle cores.

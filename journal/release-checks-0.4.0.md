@@ -4,11 +4,12 @@ The checks ran first on b2a098fa, to find bugs, and again on d44eecab, the last 
 
 | Check | b2a098fa | d44eecab |
 | --- | --- | --- |
-| 110 black-box regression cases | 105 passed. Two found bugs, two timed out, and one assumed an old default. | 108 passed and two timed out. Those passed when run by themselves. |
+| 110 black-box regression cases | 105 passed. Two found bugs, two timed out, and one assumed an old default. | 108 passed and two timed out. Those passed when run by themselves. All 110 passed in a second run, seven at a time on 30 otherwise idle cores. |
 | Upgrade from 0.3.0, rollback, upgrade and finalization under load | No failed request | No failed request |
 | The same with 100,000 forks of one pool | No failed request, and every fork intact | Not repeated |
 | The fixtures of formats 1 to 4 | Open whole | Open whole |
 | The demo and a local cluster in a fresh clone; the archive's demo without a checkout | Passed | Passed |
+| `bin/test` in a fresh clone, on 2 cores | Not run | Passed, in 44 minutes |
 | The commands of the deployment and upgrade guides, with the archives of both releases | The upgrade's installation was broken | Passed |
 
 ## Black-box regression cases

@@ -57,7 +57,7 @@ The nodes were arbitrary, and not chosen to lead the largest pool. Packet loss t
 
 At 3,000 pushes, 19,300 requests waited while the front ends were 67% idle. The busiest storage node, at 83%, had a part of the pool's index, of which [only five nodes read rows](pushes-that-wait-for-reads.md) during that phase.
 It was not profiled. Front ends read 220 kB of chunks per push, and 146 maintenance tasks ran at once. Pushes that wait for reads are not refused.
-At 100,000 polls the drivers were a limit, and the busiest storage node was at 61%.
+At 100,000 polls the drivers were a limit, and the busiest storage node was at 61%. The front ends were 68% idle, and held 1,330 requests, which is 15 ms of a poll's mean of 175.
 
 The final check of the polls reported one branch too many. Its ref log shows a push of the previous run, which was still draining when this run listed the refs to reset them.
 
