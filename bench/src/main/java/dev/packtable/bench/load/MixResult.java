@@ -32,6 +32,15 @@ public record MixResult(String system, double unitsPerSecond, int unitCount, Mea
         return measurement.getServerCpuSeconds() / unitCount;
     }
 
+    private double getPackBytesPerUnit() {
+        return KINDS.stream()
+                        .map(measurement::getStatistics)
+                        .filter(statistics -> statistics.getCount() > 0)
+                        .mapToDouble(statistics -> statistics.getMeanPackBytes() * statistics.getCount())
+                        .sum()
+                / unitCount;
+    }
+
     /** Returns the limits that this run exceeded. The rate was sustained if there are none. */
     public List<String> listViolations(ServiceLimits limits) {
         List<String> violations = new ArrayList<>();
@@ -69,7 +78,7 @@ public record MixResult(String system, double unitsPerSecond, int unitCount, Mea
                 .map(kind -> kind.getLabel() + " " + formatNumber(getLatencyMillis(kind, 50)) + "/"
                         + formatNumber(getLatencyMillis(kind, 99)))
                 .collect(Collectors.joining(", "));
-        return "%s, %d units at %s/s: %s; p50/p99 ms: %s; slowest clone %s MB/s; cores: servers %s, clients %s; CPU per unit %s s; %d failed%s"
+        return "%s, %d units at %s/s: %s; p50/p99 ms: %s; slowest clone %s MB/s; cores: servers %s, clients %s; CPU per unit %s s, for %s MB of packs; %d failed%s"
                 .formatted(
                         system,
                         unitCount,
@@ -81,6 +90,7 @@ public record MixResult(String system, double unitsPerSecond, int unitCount, Mea
                         formatNumber(measurement.getServerCpuSeconds() / measurement.getSeconds()),
                         formatNumber(measurement.getClientCpuSeconds() / measurement.getSeconds()),
                         formatNumber(getCpuSecondsPerUnit()),
+                        formatNumber(getPackBytesPerUnit() / 1e6),
                         measurement.getFailureCount(),
                         measurement.getFailureCount() == 0 ? "" : ", such as " + measurement.getErrorExamples());
     }
