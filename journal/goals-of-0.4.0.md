@@ -35,8 +35,8 @@ A unit is that of [the hosting mix](../docs/benchmark.md#the-workload). The flee
 | CPU per GB of an uncached full clone, over 0.3.0's: 0.4 | [0.61](streamed-packs.md#the-third-pass) | 8d4bda49 | **Missed** | SHA-1, TLS and the sockets are 62% of it, and at their limits. With no other cost, the ratio would be 0.38. |
 | The same, cached: 0.65 | [0.97](streamed-packs.md#the-third-pass) | 8d4bda49 | **Missed** | Those three are 75%. With no other cost, the ratio would be 0.73. |
 | The same for an uncached depth-1 clone: 0.4 | [0.59](streamed-packs.md#the-third-pass) | 8d4bda49 | **Missed** | Of 3.47 s per GB, those three take 1.55, the tree walk 0.27, and wake-ups, prefetch, GC and idle work 1.14. |
-| Production configuration: CPU per unit over git's, 0.17 | PENDING | | | |
-| The same: sustained rate over git's, 10 | PENDING | | | |
+| Production configuration: CPU per unit over git's, 0.17 | [0.25](production-configuration-0.4.0.md#where-the-time-goes) | d44eecab | **Missed** | The goal allows 4.4 of 6.3 s. Sockets, TLS, SHA-1 and the storage nodes take 3.6. |
+| The same: sustained rate over git's, 10 | [About 7](production-configuration-0.4.0.md#the-sustained-rate); git's search found no sustained rate down to 0.39 units a second | d44eecab | **Missed** | The servers' 16 cores are saturated at 2.6 units a second. The goal needs 4.1 s per unit, and the hardware's limit is 3.8. |
 | CPU per unit on the fleet at 10x: 3.5 s | [9.3 s with empty caches, and 6.8 later](where-the-time-goes-0.4.0.md#the-mix) | d44eecab | **Missed** | The hardware's limit on those machines is 2.9 s. At 30x, TLS, sockets and SHA-1 were 42% of a front end's CPU. |
 | The fleet keeps every limit at 30x | [None did; 10x missed only the polls' p99, with 115 ms](where-the-time-goes-0.4.0.md#the-mix) | d44eecab | **Missed** | At 30x, 664 of 1,400 requests waited for a core or a CPU permit. The cloning clients and the network's tunnels took 39% of the front ends' cores, and the hypervisor 9%. |
 | What ends the search toward 50x | [At 50x, 24,147 requests failed or were dropped](where-the-time-goes-on-the-fleet.md#the-mix) | c01f6117 | Answered | The front ends' machines were 12% idle, and the clients and tunnels took 43%. |
