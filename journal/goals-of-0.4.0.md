@@ -13,7 +13,7 @@ A unit is that of [the hosting mix](../docs/benchmark.md#the-workload). The flee
 | The same for a push: 6 | [7, and 9 for jgit](push-reads.md#round-trips-and-bytes) | c3b029e5 | **Missed** | [Each of the seven needs the previous one's result](push-reads.md#what-stands-in-the-way). A front end that knows the name takes 6. 26 of jgit's 300 pushes take 10 or more, for duplicates or merges of old branches. |
 | The median fetch reads 45 kB | [17 to 20 kB](ranged-reads.md#result) | 29d40658 | Met | |
 | The median push reads 180 kB | [django 120, netty 136, flask 352, jgit 380, rails 965](push-reads.md#round-trips-and-bytes) | c3b029e5 | **Missed** for three of five | [Merges](push-reads.md#what-stands-in-the-way). One on rails reads 310 kB of headers, 130 kB of the trees' index and 500 kB of their chunks. |
-| Stock git's push and fetch with 2 ms between zones, over git on one disk: 1.0 | [Push 0.96, fetch 1.04](ranged-reads.md#on-running-clusters) | eae50f24 | **Missed** for the fetch | 77 ms against 74. Cause not measured. |
+| Stock git's push and fetch with 2 ms between zones, over git on one disk: 1.0 | [git/git: push 0.89 to 0.97, fetch 0.96 to 1.02. jgit: 0.98 to 1.03, and 1.08 to 1.15.](ranged-reads.md#where-a-fetchs-time-goes-at-d44eecab) | d44eecab | **Missed** for the fetch, and for one of six runs of the push | git's anonymous first request takes 14 to 15 ms, for two reads of metadata, and the peer needs no such request. The whole difference is 3 to 7 ms. |
 | CPU per unit of polls, fetches and pushes on the fleet: 0.35 s | [1.2 s](where-the-time-goes-with-follower-reads.md#the-mix) | d149bab2 | **Missed** | [Thread wake-ups](small-request-cpu.md#where-the-time-went) on lightly loaded machines. In that shape on one machine, a request had 53, at 130 to 180 µs each. |
 | Bytes of any shallow, deepening or filtered fetch, over git's: 1.25 | [Up to 1.21, but 2.82 for a fetch with `blob:limit`](shallow-fetch-deltas.md#method) | 025d5511 | **Missed** for that filter | It gets no delta against a blob that the client may lack. With those deltas, [40 more of 192 fetches failed](filtered-delta-bases.md#check). |
 | Those fetches take less CPU than git | [Repeated, at most 0.33 of git's. Cold, above it for 30 of 164.](shallow-fetch-deltas.md#method) | 025d5511 | **Missed** when cold | [The delta search](shallow-fetch-deltas.md#missed-goals-and-next-steps): in an earlier profile, 20% was the delta index, 19% inflating and 13% sketches. |
@@ -22,7 +22,7 @@ A unit is that of [the hosting mix](../docs/benchmark.md#the-workload). The flee
 | With 50 ms to storage, a cold depth-1 clone of 100,000 objects: 0.7 s | [Medians of 0.40 s for such a history, and 0.57 s for such a tree](ranged-reads.md#large-trees-and-distant-storage-at-8a132e79) | 8a132e79 | Met | The slowest of the tree's seven clones took 0.88 s. |
 | The same for a cold blame of django's `query.py`: 5 s | [3.5 s](ranged-reads.md#large-trees-and-distant-storage-at-8a132e79) | 8a132e79 | Met | |
 | Pools of formats 1 to 3 are served correctly | [Their fixtures open whole](release-checks-0.4.0.md) | d44eecab | Met | |
-| They reach this speed after a compaction | | | **Not run** | [No compaction becomes due](ranged-reads.md#next-steps) for the format alone. |
+| They reach this speed after a compaction | [From format 3, a cold fetch goes from 5 round trips and 393 to 501 kB to 3 and 18 kB, and a push to 7 round trips, as in a new pool](ranged-reads.md#pools-that-030-wrote-at-d44eecab) | d44eecab | **Partly met** | jgit's depth-1 clone and the p90 of its pushes keep three more round trips than in a new pool; cause not traced. The compaction must be started by hand. Formats 1 and 2 were not measured. |
 | No class of the store reaches its services through a pool | [ArchUnit checks it](read-path.md#decision) | cd5e15d1 | Met | |
 | The prefetch classes and extra tree walkers are gone | [Those of 0.3.0 were replaced, with two exceptions](read-path.md) | cd5e15d1 | **Partly met** | `TreeDiffer` and `PathHistory` compare trees that have no numbers yet. `PushPrefetch` is new, and [saves a round trip](ranged-reads.md#each-change-by-itself) of jgit's pushes. |
 | The journal has both sides of the affinity comparison | [Forwarding saves 24% to 33% of small requests' CPU, and makes clones slower](affinity.md) | 94c44ecb | Met | |
@@ -59,7 +59,7 @@ Each storage node has 2 GiB of heap. The ratios are of 10 million repositories a
 | The storage nodes' memory does not grow with that count | [Largest live heap: 160 to 195 MB. Resident: 872 to 1,840 MiB.](ten-million-repositories.md#memory-and-disk) | b2a098fa | **Missed** for resident memory | It rose while the caches filled, and by 370 MiB after 4 million, of which 270 were committed heap. It had not levelled off on every node. |
 | CPU within 1.25 times | [Create 1.05, push 1.17, fork 1.32, poll 1.68](ten-million-repositories.md#requests-at-both-sizes) | b2a098fa | **Missed** for forks and polls | [Reads that miss the caches](ten-million-repositories.md#why-the-costs-grow): 0.40 ms of a poll instead of 0.02. |
 | Bytes written within 1.25 times | [Create and push while filling: 40 to 74 kB](ten-million-repositories.md#filling). [Fork at saturation: 12.7 to 18.5.](ten-million-repositories.md#requests-at-both-sizes) | b2a098fa | **Missed** | [Compaction](ten-million-repositories.md#why-the-costs-grow) is 30 of those 34 kB. At the small size, the stores had hardly compacted. |
-| p99 within 1.25 times | [Create and fork are faster. Push 71 to 139 ms, poll 23 to 41.](ten-million-repositories.md#requests-at-both-sizes) | b2a098fa | **Missed** for pushes and polls | Cause not measured at these rates. While filling, [the one compaction thread fell behind](ten-million-repositories.md#why-the-costs-grow). |
+| p99 within 1.25 times | [Create and fork are faster. Push 71 to 139 ms, poll 23 to 41.](ten-million-repositories.md#requests-at-both-sizes) | b2a098fa | **Missed** for pushes and polls | [79% of the slowest polls were on one front end](ten-million-repositories.md#the-p99-at-fixed-rates), from which the hypervisor withheld 35% of the time. The others still grew 1.4 times, as did the median. Pushes met stalls of up to 0.8 s on all front ends, which were no GC pauses or RocksDB write delays; their cause was not recorded. |
 | An unrelated poll never takes 500 ms | [453 ms](ten-million-repositories.md#method) | b2a098fa | Met | |
 | Several machines create 10,000 forks a second | [11,900 of random repositories; 9,860 of one](ten-million-repositories.md#requests-at-both-sizes) | b2a098fa | Met, but not in one pool | One thread runs a pool's state machine. It used 66% to 83% of a core, and 64% of that for point reads. |
 | A restarted node is ready within 30 s, beside 1,000 pushes a second | [7.1 s](ten-million-repositories.md#restarts) | b2a098fa | Met | |
@@ -103,7 +103,7 @@ Each storage node has 2 GiB of heap. The ratios are of 10 million repositories a
 | With zones 25 ms apart, losing one fails no request | [None of 42,400 failed](where-the-time-goes-0.4.0.md#packet-loss-and-distant-zones) | d44eecab | Met for its storage nodes | The zone's front ends stayed up. |
 | At 3 times the sustained rate for a minute, a small request is served or refused within 1 s at p99 | [Served 569 ms, refused 485](tenant-isolation.md#overload), on one front end of 2 cores | 2214f7e2 | Met | At 3.75 times, the p99 was 0.7 to 3.4 s. |
 | Goodput is 0.9 of the sustained rate, and the limits hold again after 10 s | [1.7; p99 40 ms in the first 5 s](tenant-isolation.md#overload) | 2214f7e2 | Met | |
-| Beside a subject's clones or pushes at 10 times the capacity, another's p99 is within twice its idle one | [On 2 cores, 15 and 14 ms against 8.4. On 4, 19 and 203 against 5.5.](tenant-isolation.md#a-subject-that-floods-the-front-end) | 2214f7e2 | **Missed** on 4 cores | Cause not measured; that machine was busy. The clones on 2 cores were only 7 times the capacity. A flood of pushes from the polls' own address fails half of them. |
+| Beside a subject's clones or pushes at 10 times the capacity, another's p99 is within twice its idle one | [On 2 cores, 15 and 14 ms against 8.4](tenant-isolation.md#a-subject-that-floods-the-front-end). [On 4, 10 to 19 and 15 to 24 against 4.3 to 5.6.](tenant-isolation.md#four-cores-at-d44eecab) | 2214f7e2; d44eecab | **Missed** on 4 cores | Beside clones, GC pauses: without the polls that met one, 9 to 10 ms remain. Beside pushes, the event loops are 90% busy with the flood. At 4 times the capacity, requests wait for a core, and the p99 is 52 to 122 ms; two runs with a client at its file limit had 716 and 1,043. The clones on 2 cores were only 7 times the capacity. A flood of pushes from the polls' own address fails half of them. |
 | The same beside its blames, or a closed loop of writers | [20 and 54 ms against 6.3](tenant-isolation.md#what-the-slowest-polls-wait-for) | b2a098fa | **Missed** | The slowest polls lose half of their time in the connection and its handshake, before any priority applies. Without those that met a GC pause, 16 and 33 ms remain. |
 | The status page names that subject within 15 s, and one call stops it | [After 7 s in Chromium; 429 within 2 s](tenant-isolation.md#a-subject-that-floods-the-front-end) | 2214f7e2 | Met | |
 | Usage accounting and the access log cost under 3% of the mix's CPU | [1.3% of a front end's](usage-accounting.md#usage) | 2214f7e2 | Met | |

@@ -119,6 +119,56 @@ A relay then added 50 ms to each round trip between the front end and storage, b
 
 A clone's list of refs takes two round trips before those. Without the delay, the clones took about 0.05, 0.1 and 0.1 s, and the blame 1.4 s.
 
+### Where a fetch's time goes, at d44eecab
+
+The `replay` scenario ran with [the manual's command](../docs/performance.md), on 6 cores for the servers and 2 for the clients. Other measurements used the machine's other cores and its disk.
+These are the medians of 100 commits in ms, of packtable and of git on one disk, for three runs:
+
+| | Push | Ratio | Fetch | Ratio |
+| --- | --- | --- | --- | --- |
+| git/git | 127, 124, 127; 131, 139, 136 | 0.97, 0.89, 0.94 | 95, 98, 97; 99, 97, 95 | 0.96, **1.02, 1.02** |
+| jgit | 196, 185, 229; 199, 181, 229 | 0.98, **1.03**, 1.00 | 91, 84, 96; 79, 73, 89 | **1.15, 1.15, 1.08** |
+
+A fourth run had `GIT_TRACE2_EVENT` and `GIT_TRACE_CURL`, and ratios of 1.07 and 1.08 for the fetch. These are its mean ms per fetch, of packtable and of git:
+
+| Phase | git/git | jgit | Storage round trips at p50 |
+| --- | --- | --- | --- |
+| The client's start, and the handshake | 19.4; 18.9 | 18.1; 17.7 | |
+| The anonymous request that gets 401 | **14.8**; 0 | **14.4**; 0 | 2 |
+| The advertisement | 3.4; 8.0 | 4.3; 7.9 | 0 |
+| `ls-refs` | 7.0; 8.5 | 6.9; 8.2 | 1 |
+| `fetch` | 14.0; 22.7 | 13.6; 17.6 | 2 |
+| The client, between the requests and after them | 50.5; 48.4 | 33.2; 32.2 | |
+| All | 109.0; 106.4 | 90.5; 83.7 | |
+
+**The request that gets 401 costs more than the whole difference.** The peer has no authentication, so git sends it no such request. It reads the name and the repository's state, since the repository could be public.
+Without it, `ls-refs` would still have to look up the name. Each of the other three requests is faster than the peer's.
+
+**Storage latency is most of the server's time.** The four requests took 37 ms in the front end, of which their own threads computed for 6. A read of metadata takes 6.4 ms here. With 10 ms between nodes, on flask, it took 23.7 ms,
+so it crosses the delay twice, as [designed](follower-reads.md#design). The scenario delays every connection, also the one that would stay within a front end's zone. With 10 ms, that push and fetch took 2.2 and 2.3 times as long as git's.
+
+About half of the advertisements also wait for as long as one read, although the access log counts none. That fits `FormatHints`, which reads its epoch again once that is a second old; it was not traced.
+
+### Pools that 0.3.0 wrote, at d44eecab
+
+Release 0.3.0 received a repository twice, up to 200 first-parent commits before its tip, and then 100 of those one by one. The cluster was restarted with 0.4.0 and finalized, and got a third copy in the same way.
+`repository maintain --tasks compact` on one old copy took 63 s for django and 17 s for jgit, on a busy machine. All three then got the last 100 commits, with a poll and a fetch after each and a depth-1 clone after every fifth.
+`DELETE /cache` preceded each request, and automatic maintenance was on. The three copies returned packs with valid checksums and equal object counts.
+
+Cells are the access log's round trips at p50 / p90, and the median kB of chunks read, from one run. A clone's round trips include those of streaming.
+
+| | Poll | Fetch | Push | Depth-1 clone |
+| --- | --- | --- | --- | --- |
+| django, written by 0.3.0 | 2 / 2; 0 | 5 / 5; 393 | 8 / 10; 1,074 | 24 / 36; 14,336 |
+| After the compaction | 2 / 2; 0 | 3 / 3; 18 | 7 / 8; 96 | 11 / 12; 14,074 |
+| Written by 0.4.0 | 2 / 2; 0 | 3 / 4; 19 | 7 / 8; 125 | 11 / 13; 14,428 |
+| jgit, written by 0.3.0 | 2 / 2; 30 | 5 / 5; 501 | 9 / 11; 1,650 | 18 / 18; 9,484 |
+| After the compaction | 2 / 2; 30 | 3 / 4; 17 | 7 / **11**; 517 | **19 / 20**; 11,805 |
+| Written by 0.4.0 | 2 / 2; 30 | 3 / 3; 16 | 7 / 8; 759 | 16 / 17; 11,428 |
+
+One compaction gives polls, fetches and pushes the medians of a new pool. It does not for jgit's depth-1 clone and the p90 of its pushes, which take three more round trips. I did not trace those.
+The automatic compactions during these 100 pushes did not help the other old copy: it needs the manual one, as [the upgrade steps](../docs/upgrade.md#finalize-the-upgrade) say. Pools of formats 1 and 2 were not measured.
+
 ### Depth-1 clones
 
 Two later changes met that goal without a new format. Round trips before streaming, at p50 / p90:
@@ -145,4 +195,4 @@ Two later changes met that goal without a new format. Round trips before streami
 2. Store in a commit's node the objects that it replaces. A depth-1 fetch still compares trees, and reads 1.2 to 1.6 MB.
 3. A fetch that searches for a new delta reads as much, which is the p90 of a fetch from 10 behind.
 4. `ObjectLoader` keeps its single reads, which use whole chunks. Delta resolution, recovery and the readers of a loaded batch call them.
-5. A segment without a directory, which includes all of formats 1 to 3, gets one only when a compaction rewrites it. No compaction becomes due for that alone.
+5. A segment without a directory, which includes all of formats 1 to 3, gets one only when a compaction rewrites it. No compaction becomes due for that alone, and [it is worth much](#pools-that-030-wrote-at-d44eecab).

@@ -77,6 +77,18 @@ but that run was not profiled. Here the syncs and messages of three replicas dil
 **The p99 while filling: one compaction thread.** Both stores share it. On the two or three slowest machines it fell behind, and level 0 of the Raft store reached 21 files. Reads there became dearer, RocksDB delayed writes,
 and one node gave up its leaderships for slow syncs. A second thread was not tried, since `RocksCompactions` reserves disk space for one compaction.
 
+## The p99 at fixed rates
+
+This compares the run's latency histograms, one per front end and 5 s, with each machine's GC log and its counters of each second. No request was traced.
+
+**Polls: mostly one machine.** At the large size, 79% of the slowest 1% went through one of the five front ends. The hypervisor withheld 35% of that machine's time, against 10% at the small size.
+Its p99 was 56 ms, and that of the others 29 to 31. Without each size's worst front end, the p99 goes from 21 to 30 ms, which still misses at 1.4 times. The median grew as much, from 8.6 to 12.2 ms, beside
+[the cost of cold reads](#why-the-costs-grow). Withheld time alone does not explain that machine, since another lost 24% and had a p99 of 29 ms.
+
+**Pushes: stalls that all front ends shared, of unknown cause.** The median grew 1.2 times. In each 5 s, the slowest pushes of all five front ends were alike: 313 to 352, 741 to 789 and 330 to 407 ms, against at most 149 at the small size.
+During the second interval, one storage node wrote under half of its usual bytes for a second, with 1% of its time withheld and no compaction. No GC pause exceeded 56 ms, and RocksDB delayed no write.
+Sync latencies were not recorded. Without the same slow front end, the p99 is 98 ms instead of 139, against 69 at the small size.
+
 ## Memory and disk
 
 | Per storage node | Small | Large |

@@ -49,7 +49,7 @@ The blames and clones were only 7 times the capacity. In the open loop, the heav
 blames and compactions, and so exceed the slowest 1%. With pacing, where they took under 1%, the p99 was 10 to 19 ms, with one exception of 39. ZGC, in one run on a busy machine, had no pauses but took a quarter of a core, and the same p99: 56 ms against 53.
 
 **Four cores** missed it everywhere, in one run on a busy machine where the two clients shared a core. The p99 was 5.5 ms when idle, 20 beside 1,000 blames a second, 19 beside 400 clones a second,
-37 beside 512 writers, and 203 beside 7,000 pushes a second, of which the client dropped half. The writers completed 349 pushes a second, against 1,481 for 256 of them alone.
+37 beside 512 writers, and 203 beside 7,000 pushes a second, of which the client dropped half. The writers completed 349 pushes a second, against 1,481 for 256 of them alone. [A later run](#four-cores-at-d44eecab) measured the causes.
 
 **Stopping it.** Chromium showed a subject that flooded one front end on another's status page 7 s after the flood began. After one call to that other front end, its requests got 429 within 2 s.
 
@@ -69,6 +69,29 @@ The set-up was as above, on a virtual machine of 8 cores, at b2a098fa, with 3,00
 
 **The guess was half wrong.** Polls that met a pause were 10 to 29 of the slowest 30 to 40, but the others alone still miss the goal of 12.6 ms. With a young generation of 20 GiB, and so no collection at all, the p90 beside blames stayed at 8 to 10 ms.
 The slowest polls lose about half of their time in the connection and its handshake, before any priority of the product applies. The option gains nothing that these runs can show.
+
+## Four cores, at d44eecab
+
+The set-up was as above, with cores of their own for the front end (4), the storage nodes (4), the polls' client (1) and the heavy clients (9 or 17). Other measurements used the remaining cores, and the hypervisor withheld at most 0.1%.
+Alone, the heavy subject completed 92 clones or 1,874 pushes a second. Each cell has three runs of 20 s, with 2,000 polls each, of which none failed.
+
+| Beside | p50, ms | p99 of all polls, ms | Without those that met a pause | The front end's cores are busy |
+| --- | --- | --- | --- | --- |
+| Nothing | 2.3 to 3.6 | 4.3, 5.6, 5.6 | The same | 3% to 5% |
+| 1,000 clones a second | 3.3 to 3.5 | **12, 19**, 10 | 9.9, 8.7, 9.0 | 86% |
+| 19,000 pushes a second | 5.2 to 5.6 | **24, 19, 15** | **19, 15, 14** | 90% |
+| Pushes on up to 6,000 connections, 7,200 to 8,300 a second | 6.8 to 8.5 | **122, 52, 75** | **116, 37, 63** | 100% |
+
+**Beside clones, GC pauses cause the miss.** They took 0.6% of the time, and up to 39 ms each. Of the slowest 19 polls, 7 to 18 met one, and the others keep within twice the usual idle p99 of 5.6 ms. The clones got half of their rate alone.
+
+**Beside pushes, the polls compete with handshakes for the cores.** At 19,000 a second, the three event loops were each 90% busy, and the acceptor took another 0.35 cores. No push of the flood completed: 40% got 503, and the other connections were closed.
+The slowest polls without a pause spent 5 to 9 ms on the connection and handshake, 3 to 6 on the first request and 8 to 9 on the second. Idle, they spent about 2.5, 1 and 3.
+
+**A smaller flood is worse,** because 350 to 450 of its pushes a second are served. The event loops then took 2.1 to 2.2 cores. The carriers of the requests' threads ran for 0.7 to 0.8 s a second,
+and waited for a core for 3.1 to 3.2 s, by the kernel's `schedstat`. The slowest polls lost 96 to 143 ms in their two requests, and 3 in the handshake.
+
+Three earlier runs at 19,000 a second used one client process. One had a p99 of 19 ms. In the other two, the client reached its limit of 20,000 open files, so fewer pushes arrived, and 230 to 300 a second were served.
+The polls' p99 was then 716 and 1,043 ms, nearly all of it before the end of the handshake. I did not find the cause. The table's runs used two processes, and the kernel's accept queue did not overflow in them.
 
 ## Overload
 
