@@ -13,7 +13,7 @@ A unit is that of [the hosting mix](../docs/benchmark.md#the-workload). The flee
 | The same for a push: 6 | [7, and 9 for jgit](push-reads.md#round-trips-and-bytes) | c3b029e5 | **Missed** | [Each of the seven needs the previous one's result](push-reads.md#what-stands-in-the-way). A front end that knows the name takes 6. 26 of jgit's 300 pushes take 10 or more, for duplicates or merges of old branches. |
 | The median fetch reads 45 kB | [17 to 20 kB](ranged-reads.md#result) | 29d40658 | Met | |
 | The median push reads 180 kB | [django 120, netty 136, flask 352, jgit 380, rails 965](push-reads.md#round-trips-and-bytes) | c3b029e5 | **Missed** for three of five | [Merges](push-reads.md#what-stands-in-the-way). One on rails reads 310 kB of headers, 130 kB of the trees' index and 500 kB of their chunks. |
-| Stock git's push and fetch with 2 ms between zones, over git on one disk: 1.0 | [git/git: push 0.89 to 0.97, fetch 0.96 to 1.02. jgit: 0.98 to 1.03, and 1.08 to 1.15.](ranged-reads.md#where-a-fetchs-time-goes-at-d44eecab) | d44eecab | **Missed** for the fetch, and for one of six runs of the push | git's anonymous first request takes 14 to 15 ms, for two reads of metadata, and the peer needs no such request. The whole difference is 3 to 7 ms. |
+| Stock git's push and fetch with 2 ms between zones, over git on one disk: 1.0 | [git/git: push 0.89 to 0.97, fetch 0.96 to 1.02. jgit: 0.98 to 1.03, and 1.08 to 1.15.](ranged-reads.md#where-a-fetchs-time-goes-at-d44eecab) | d44eecab | **Missed** for the fetch, and for one of six runs of the push | git's anonymous first request takes 14 to 15 ms, for two reads of metadata, and the peer needs no such request. The whole difference is at most 12 ms. |
 | CPU per unit of polls, fetches and pushes on the fleet: 0.35 s | [1.2 s](where-the-time-goes-with-follower-reads.md#the-mix) | d149bab2 | **Missed** | [Thread wake-ups](small-request-cpu.md#where-the-time-went) on lightly loaded machines. In that shape on one machine, a request had 53, at 130 to 180 µs each. |
 | Bytes of any shallow, deepening or filtered fetch, over git's: 1.25 | [Up to 1.21, but 2.82 for a fetch with `blob:limit`](shallow-fetch-deltas.md#method) | 025d5511 | **Missed** for that filter | It gets no delta against a blob that the client may lack. With those deltas, [40 more of 192 fetches failed](filtered-delta-bases.md#check). |
 | Those fetches take less CPU than git | [Repeated, at most 0.33 of git's. Cold, above it for 30 of 164.](shallow-fetch-deltas.md#method) | 025d5511 | **Missed** when cold | [The delta search](shallow-fetch-deltas.md#missed-goals-and-next-steps): in an earlier profile, 20% was the delta index, 19% inflating and 13% sketches. |
@@ -64,7 +64,7 @@ Each storage node has 2 GiB of heap. The ratios are of 10 million repositories a
 | Several machines create 10,000 forks a second | [11,900 of random repositories; 9,860 of one](ten-million-repositories.md#requests-at-both-sizes) | b2a098fa | Met, but not in one pool | One thread runs a pool's state machine. It used 66% to 83% of a core, and 64% of that for point reads. |
 | A restarted node is ready within 30 s, beside 1,000 pushes a second | [7.1 s](ten-million-repositories.md#restarts) | b2a098fa | Met | |
 | An emptied node catches up beside them | [After 302 s, with 3.8 GiB](ten-million-repositories.md#restarts) | b2a098fa | Met | That exceeds [the promised 2 minutes](catch-up-duration.md). |
-| After a million cycles of fork, push and delete, the metadata is as small as before | [After 276,789 cycles, the Raft store had 93 MiB](millions-of-repositories.md#retained-forks) | d5a5ea49 | **Not run** at a million | Events, name filters and the log remain. The first two have a fixed maximum size. |
+| After a million cycles of fork, push and delete, the metadata is as small as before | [The content store is back at 1 MiB. The Raft store has 367 MiB instead of 1.](millions-of-repositories.md#a-million-cycles) Expiries were shortened to 5 minutes. | d44eecab | **Missed** for the Raft store | It keeps 3 million events, which take 456 MB before compression, 16 MB of name filters, and its log. The first two have a fixed maximum size. Under the load, purging fell behind, and a page of deleted repositories took up to 158 s. |
 | Each documented expiry is bounded | [The manual lists them](../docs/capacity.md#what-a-deleted-repository-leaves), and [purging kept pace](millions-of-repositories.md#retained-forks) | d5a5ea49 | Met | The name reservation of an interrupted creation or rename has no expiry. |
 | Groups split under load, with a crash at each step, and no request fails | [In the simulation](group-splits.md#tests); [17 splits at 10 million repositories](ten-million-repositories.md#splits) | 452ab6b2; b2a098fa | Met | |
 | A split keeps a repository's events in order | [240 splits under faults](promise-check-0.4.0.md#final-runs) | d44eecab | Met | |

@@ -72,6 +72,27 @@ With 277,000 retained forks, a deleted fork's objects were removed after 51 s, o
 
 The simulation found that GC could run in the new pool of a detach that had lost its lease, and free copied retained history. GC now waits for the marker to go.
 
+## A million cycles
+
+One node and one front end, with 2 GiB of heap each, ran 1,000,000 cycles of fork, push and delete in one pool in 21 minutes, on 10 cores that they shared with the client. The build was d44eecab, with the two constants for name history
+and feed progress changed from 30 days to 5 minutes. Retention was 5 minutes too, and `sweep_interval` 3. With 200 clients, most periods of 20 s had 750 to 1,200 cycles a second, at 5 to 7.5 ms of CPU each.
+No maintenance task failed, and no unrelated poll took over 287 ms. The storage node's live heap was 169 MB at the end of the load, and 45 MB at the end of the run.
+
+| | Before | At the end of the load | 16 minutes later |
+| --- | --- | --- | --- |
+| Raft store, with its log, MiB | 1 | 756 | 367 |
+| Content store, MiB | 1 | 503 | 1 |
+
+**The pool is as small as before, and the Raft store is not.** GC removed all 3 million objects. What remains are the 3.0 million events, of 456 MB before compression (the feed's maximum is 576 MiB), 16 MB of name history with its filters,
+and the log. The store's files also had 948 pointers and 4,183 progress cells. They omit what followed each group's last checkpoint, so those were probably deleted; the list of deleted repositories was empty.
+
+Two limits appeared that the shorter run had not shown:
+
+- **Purging fell behind, and the list of deleted repositories became slow.** `DeletionIndex.streamDeleted` reads the member of each pointer before it filters out the expired ones. With names that sort by age, the first page has to pass
+  all that have expired and are not yet purged. It took 30 to 55 ms before the first expiry, and **up to 158 s and 18,442 round trips** afterwards. From 640,000 cycles on, one such call was almost always running, which added to the load.
+  Purging had caught up 5 minutes after the load.
+- **Deletions conflict on the heads of the feed's shards.** With 384 clients, which ran the first 186,000 cycles, a deletion took 25 round trips at the median. Two got 503 after 100 conflicts. No other request failed.
+
 ## Backup
 
 `/pool-changes` names each member's key, because a restored repository's ID does not tell it. `PoolPatch` reads those members, and streams the others from the previous manifest, so the format is unchanged.
@@ -79,6 +100,6 @@ Manifests in parts would save writing it again, but the documented recovery scri
 
 ## Next steps
 
-1. Run 2 million repositories on one machine, and a million cycles.
+1. Run 2 million repositories on one machine. Let the list of deleted repositories skip expired pointers without reading their members, and let concurrent deletions share an append.
 2. GC folds the losses of members one after another, and keeps their IDs. Each slice of the sweep reads all references of a pool.
 3. The first backup of a pool of a million forks needs heap for all of them, and was not run.
