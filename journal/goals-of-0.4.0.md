@@ -65,7 +65,7 @@ Each storage node has 2 GiB of heap. The ratios are of 10 million repositories a
 | A restarted node is ready within 30 s, beside 1,000 pushes a second | [7.1 s](ten-million-repositories.md#restarts) | b2a098fa | Met | |
 | An emptied node catches up beside them | [After 302 s, with 3.8 GiB](ten-million-repositories.md#restarts) | b2a098fa | Met | That exceeds [the promised 2 minutes](catch-up-duration.md). |
 | After a million cycles of fork, push and delete, the metadata is as small as before | [The content store is back at 1 MiB. The Raft store has 367 MiB instead of 1.](millions-of-repositories.md#a-million-cycles) Expiries were shortened to 5 minutes. | d44eecab | **Missed** for the Raft store | It keeps 3 million events, which take 456 MB before compression, 16 MB of name filters, and its log. The first two have a fixed maximum size. Under the load, purging fell behind, and a page of deleted repositories took up to 158 s. |
-| Each documented expiry is bounded | [The manual lists them](../docs/capacity.md#what-a-deleted-repository-leaves), and [purging kept pace](millions-of-repositories.md#retained-forks) | d5a5ea49 | Met | The name reservation of an interrupted creation or rename has no expiry. |
+| Each documented expiry is bounded | [The manual lists them](../docs/capacity.md#what-a-deleted-repository-leaves), and [a million deletions were purged](millions-of-repositories.md#a-million-cycles) | d44eecab | Met | At 1,000 a second, purging fell behind until 5 minutes after the load. The name reservation of an interrupted creation or rename has no expiry. |
 | Groups split under load, with a crash at each step, and no request fails | [In the simulation](group-splits.md#tests); [17 splits at 10 million repositories](ten-million-repositories.md#splits) | 452ab6b2; b2a098fa | Met | |
 | A split keeps a repository's events in order | [240 splits under faults](promise-check-0.4.0.md#final-runs) | d44eecab | Met | |
 | A backup after 1,000 changes among a million repositories: a minute, in 1 GiB | [27 s, 183 MB](backup-from-the-feed.md), with 999,000 generated manifests | 5e4d55e2 | Met on generated data | Real packs or a cold disk add the time to read the whole backup. |
