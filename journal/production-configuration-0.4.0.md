@@ -1,6 +1,6 @@
 # The production configuration of 0.4.0
 
-**A unit of the hosting mix takes 6.3 CPU seconds: 0.25 of stock git's, for a goal of 0.17, and 0.83 of release 0.3.0's. The goal of 10 times git's sustained rate is not reached either.**
+**A unit of the hosting mix takes 6.3 CPU seconds: 0.25 of stock git's, for a goal of 0.17, and 0.84 of release 0.3.0's. The goal of 10 times git's sustained rate is not reached either.**
 No request failed, and no answer was wrong. The builds are d44eecab, c043d8d, and git 2.56.0 behind lighttpd 1.4.79.
 
 ## Method
@@ -27,7 +27,7 @@ $run --systems git --warm-up-seconds 36 --search-from git=0.45 --search-runs 1 -
 | The front ends had a heap of 3.8 GB for the import. No control group enforced their 4 GiB. | The largest peaked at 3,600 MiB resident in a measured turn. |
 | `grace_period` was 60 s and `dead_node_timeout` 24 h. Load replaced the built-in warm-up. | JIT compilation was 2% of the front ends' CPU. |
 | The clients negotiate AES-128 and X25519 with both systems | Stock git 2.56 negotiates AES-256 with both, and a hybrid key exchange with packtable. |
-| The hour ended before the third turns of 0.3.0 and of git without its cache | They have two turns. |
+| The hour ended before the third turns of 0.3.0 and of git without its cache | git without its cache has two turns. The third of 0.3.0 followed 12 minutes later, on another such machine with a new set-up, and 0.1 stolen cores. |
 
 ## Every run of the mix
 
@@ -61,6 +61,9 @@ Latencies are p50/p99 in ms, and a clone's is to its first byte. Bold misses a l
 | 3 | 0.4.0 | 3.4; 82 | 6.34; 3.35 | 11/62 | 28/130 | 75/262 | 95/289 | 103/**1,030** | **87** |
 | 3 | git, cache | 0.45; 48 | 24.2; 3.49 | 19/51 | 53/149 | 190/**552** | 268/**1,130** | 159/666 | 109 |
 | 3 | git, cache | 0.39; 48 | 25.4; 3.48 | 19/46 | 52/130 | 188/**538** | 276/920 | 159/656 | 145 |
+| 3 | 0.3.0 | 2; 48 | 7.37; 3.27 | 8/32 | 21/67 | 46/107 | 80/224 | 44/122 | 149 |
+| 3 | 0.3.0 | 2.55; 62 | 7.38; 3.29 | 11/57 | 29/110 | 65/177 | 93/371 | 63/173 | **99.7** |
+| 3 | 0.3.0 | 2.32; 56 | 7.02; 3.34 | 9/36 | 25/79 | 52/123 | 81/264 | 46/149 | 137 |
 
 Round by round, 0.4.0 took 0.24, 0.24 and 0.26 of the CPU of git with its cache.
 
@@ -70,19 +73,20 @@ Each cell has one figure per turn. A small request's figures are of 1,000 reques
 
 | | 0.4.0 | 0.3.0 | git |
 | --- | --- | --- | --- |
-| 12 concurrent clones: s to the last byte | 3.62, 3.11, 3.07 | 3.45, 3.36 | 10.9, 9.85 |
-| CPU s per clone | 3.47, 3.27, 3.01 | 3.33, 3.15 | 12.5, 12.0 |
-| The same through cold front ends: s | 5.56, 4.59, 4.19 | 5.82, 6.97 | |
-| CPU s per cold clone | 6.32, 5.84, 5.34 | 6.88, 9.04 | |
-| Poll, p50/p99 ms | 4.5/9.5, 4.2/8.2, 3.5/7.4 | 3.7/6.5, 3.6/5.7 | 25/36, 23/33 |
-| Fetch | 9.7/20, 8.5/22, 7.4/16 | 9.6/19, 9.6/20 | 53/83, 52/79 |
-| Push | 35/56, 30/62, 26/51 | 29/51, 29/49 | 192/236, 175/237 |
-| CPU ms per poll | 2.7, 2.6, 2.2 | 2.2, 2.2 | 19, 17 |
-| CPU ms per fetch | 6.6, 6.2, 5.2 | 7.4, 7.9 | 46, 46 |
-| CPU ms per push | 28, 26, 21 | 31, 35 | 183, 169 |
+| 12 concurrent clones: s to the last byte | 3.62, 3.11, 3.07 | 3.45, 3.36, 3.53 | 10.9, 9.85 |
+| CPU s per clone | 3.47, 3.27, 3.01 | 3.33, 3.15, 3.33 | 12.5, 12.0 |
+| The same through cold front ends: s | 5.56, 4.59, 4.19 | 5.82, 6.97, 6.69 | |
+| CPU s per cold clone | 6.32, 5.84, 5.34 | 6.88, 9.04, 7.74 | |
+| Poll, p50/p99 ms | 4.5/9.5, 4.2/8.2, 3.5/7.4 | 3.7/6.5, 3.6/5.7, 4.0/6.9 | 25/36, 23/33 |
+| Fetch | 9.7/20, 8.5/22, 7.4/16 | 9.6/19, 9.6/20, 9.4/19 | 53/83, 52/79 |
+| Push | 35/56, 30/62, 26/51 | 29/51, 29/49, 28/48 | 192/236, 175/237 |
+| CPU ms per poll | 2.7, 2.6, 2.2 | 2.2, 2.2, 2.4 | 19, 17 |
+| CPU ms per fetch | 6.6, 6.2, 5.2 | 7.4, 7.9, 7.5 | 46, 46 |
+| CPU ms per push | 28, 26, 21 | 31, 35, 31 | 183, 169 |
 
 Three things are worse than in 0.3.0, and none was profiled. A poll alone has a p99 about 2 ms higher. A full clone's first byte in the mix comes about 15 ms later at p50, and has a longer tail near saturation.
-The import with the creation of the forks took 375 s against 340, and 276 against 248 in the rehearsal, each beside the other set-ups.
+The import with the creation of the forks took 375, 276 and 252 s against 340, 248 and 235, in three set-ups, each beside the other systems' set-ups.
+In both releases, a concurrent full clone takes 0.27 of git's CPU, and so misses the standing limit of a quarter.
 
 ## Where the time goes
 
@@ -106,8 +110,8 @@ The shares are from async-profiler on four front ends in the first round, scaled
 
 ## The sustained rate
 
-The searches ended at 2.55, 2.81 and 3.09 units a second for 0.4.0, and at 2.32 twice for 0.3.0. **Those rates hold for 24 s only.** At 6.2 s per unit, 16 cores serve 2.6 units a second, and 2.2 at 0.3.0's 7.2 s.
-Above that, clones accumulate and finish after the last arrival. The clone rate was among the missed limits of every failed run, with 13 to 15 server cores busy and at most 10.3 of the clients'.
+The searches ended at 2.55, 2.81 and 3.09 units a second for 0.4.0, and at 2.32 three times for 0.3.0. **Those rates hold for 24 s only.** At 6.2 s per unit, 16 cores serve 2.6 units a second, and 2.2 at 0.3.0's 7.2 s.
+Above that, clones accumulate and finish after the last arrival. The clone rate was among the missed limits of each of packtable's failed runs, with 13 to 15 server cores busy and at most 10.3 of the clients'.
 
 git kept the limits in none of its 8 runs, but missed them narrowly at 0.39: without its cache by the clone rate, and with it by the pushes' p99. Its search was too short to go lower.
 In the rehearsal it kept them for 24 units at 0.4 without its cache, and at 0.25 with it. So git's rate is probably a little under 0.39, and the ratio about 7.
@@ -116,7 +120,7 @@ In the rehearsal it kept them for 24 units at 0.4 without its cache, and at 0.25
 
 ## The rehearsal, and the clients
 
-An earlier run of b2a098fa on the same history gave 6.99 s per unit against 8.07 for 0.3.0, 24.5 to 26.5 for git with its cache, and 28.7 without. Both releases sustained 2.6 units a second, because the clients' 14 busy cores were a limit too.
+An earlier run of b2a098fa on the same history gave 6.99 s per unit against 8.07 for 0.3.0, 24.5 to 26.5 for git with its cache, and 28.7 without. Both releases sustained 2.6 units a second, but the clients kept 13 to 14 cores busy, and so may have been the limit.
 Those clients used the JDK's TLS sockets. With BoringSSL they take 4.3 cores per unit per second instead of 6.1.
 
 ## Real commits
